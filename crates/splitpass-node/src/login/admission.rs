@@ -119,8 +119,24 @@ pub(super) fn compute_retry_delay(
         *usage.get_count_mut(entry.class.get_class()) -= 1;
         is_full
     });
-    let remaining = blocking_entries.last()?.get_expiry().saturating_sub(node.get_aging_time());
-    Some(u32::try_from(remaining.as_secs() + 1).unwrap_or(u32::MAX))
+    Some(count_seconds_until(node, blocking_entries.last()?.get_expiry()))
+}
+
+/// Returns the seconds until fewer than L of `expiries` remain, or `None` if the proofs of recent
+/// attempts may achieve that earlier.
+pub(super) fn compute_expiry_delay(
+    node: &Node,
+    mut expiries: Vec<Duration>,
+    limits: &Limits,
+) -> Option<u32> {
+    let newest_expiry = node.get_aging_stamp() + limits.attempt_lifetime;
+    expiries.retain(|expiry| expiry.abs_diff(newest_expiry) >= RECENT_HANDSHAKE_AGE);
+    expiries.sort_unstable();
+    Some(count_seconds_until(node, expiries[expiries.len().checked_sub(limits.total)?]))
+}
+
+fn count_seconds_until(node: &Node, expiry: Duration) -> u32 {
+    u32::try_from(expiry.saturating_sub(node.get_aging_time()).as_secs() + 1).unwrap_or(u32::MAX)
 }
 
 /// Returns the part that `access` uses beside `usage`: the open one while that has capacity.

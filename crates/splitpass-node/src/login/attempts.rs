@@ -2,6 +2,7 @@
 
 use std::borrow::Borrow;
 use std::cmp::Reverse;
+use std::io::{self, Read};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,6 +13,7 @@ use splitpass_protocol::store::{LogPosition, StoreError, Table, WriteBatch};
 use splitpass_protocol::ticket::Action;
 use splitpass_protocol::{AccountId, AttemptId};
 
+use super::evaluations::{CredentialId, Evaluations, UnprovedEvaluation};
 use super::gauges::Expiries;
 use super::proof::Proof;
 use crate::Node;
@@ -19,6 +21,9 @@ use crate::Node;
 /// The bit of [`EntryKey::version`] that marks an entry which only its expiry removes. No account
 /// reaches such a version, so no proof covers it, also at a peer that does not know the bit.
 const UNCONFIRMABLE_BIT: u64 = 1 << 63;
+/// From this many times L evaluations on, an entry stays for as long as its evaluation. The account's
+/// holder could otherwise add L of them with each write.
+const MAX_EVALUATION_FACTOR: usize = 8;
 
 /// The guess limit's parameters, derived from the cluster's settings.
 #[derive(Clone, Copy, Debug)]
@@ -98,13 +103,32 @@ pub(super) struct Entry {
     is_renewed: bool,
 }
 
-/// The unexpired entries of one account: its row in [`Table::Attempts`]. The second field is what
-/// the gauges have counted for that row.
+/// A value in [`Table::Attempts`].
+#[derive(Debug, Default, BorshSerialize)]
+struct Row {
+    entries: Vec<Entry>,
+    /// Absent before format version 6.
+    evaluations: Evaluations,
+}
+
+/// The unexpired entries and evaluations of one account. The second field is what the gauges have
+/// counted for its row.
 ///
 /// An attempt has one entry, at however many versions it is evaluated: one blinded element tests the
 /// same password under every key.
 #[derive(Debug, Default)]
-pub(super) struct AttemptLog(Vec<Entry>, Expiries);
+pub(super) struct AttemptLog(Row, Expiries);
+
+impl BorshDeserialize for Row {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (entries, mut first_byte) = (Vec::deserialize_reader(reader)?, [0]);
+        let evaluations = match reader.read(&mut first_byte)? {
+            0 => Evaluations::default(),
+            _ => Evaluations::deserialize_reader(&mut first_byte.chain(reader))?,
+        };
+        Ok(Self { entries, evaluations })
+    }
+}
 
 impl Limits {
     pub(super) fn new(settings: &Settings) -> Self {
@@ -247,10 +271,11 @@ impl AttemptLog {
 
     /// Decodes a row without the entries that have expired at `aging_time`.
     pub(super) fn decode(bytes: &[u8], aging_time: Duration) -> Result<Self, StoreError> {
-        let mut entries: Vec<Entry> = decode(bytes)?;
-        entries.retain(|entry| entry.get_expiry() > aging_time);
-        let expiries = Expiries::new(&entries);
-        Ok(Self(entries, expiries))
+        let mut row: Row = decode(bytes)?;
+        row.entries.retain(|entry| entry.get_expiry() > aging_time);
+        row.evaluations.remove_where(|it| it.get_expiry() <= aging_time);
+        let expiries = Expiries::new(&row.entries);
+        Ok(Self(row, expiries))
     }
 
     /// Writes the log, or deletes its row if it is empty.
@@ -260,24 +285,81 @@ impl AttemptLog {
         account: &AccountId,
     ) -> Result<LogPosition, StoreError> {
         let mut batch = WriteBatch::default();
-        if self.0.is_empty() {
+        if self.is_empty() {
             batch.delete(Table::Attempts, &account.0);
         } else {
             batch.put(Table::Attempts, &account.0, &self.0);
         }
         let position = node.store.write(batch)?;
-        let old_expiries = std::mem::replace(&mut self.1, Expiries::new(&self.0));
+        let old_expiries = std::mem::replace(&mut self.1, Expiries::new(&self.0.entries));
         let limits = Limits::new(node.get_cluster().get_settings());
         node.login.counters.gauges.record_write(account, &old_expiries, &self.1, &limits);
         Ok(position)
     }
 
     pub(super) fn get_entries(&self) -> &[Entry] {
-        &self.0
+        &self.0.entries
+    }
+
+    pub(super) fn get_evaluations(&self) -> &Evaluations {
+        &self.0.evaluations
+    }
+
+    pub(super) fn get_evaluations_mut(&mut self) -> &mut Evaluations {
+        &mut self.0.evaluations
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.entries.is_empty() && self.0.evaluations.get_all().is_empty()
+    }
+
+    /// Iterates over the evaluations whose entries were removed.
+    pub(super) fn iter_residual(&self) -> impl Iterator<Item = &UnprovedEvaluation> {
+        self.0.evaluations.get_all().iter().filter(|it| self.find_entry(&it.attempt).is_none())
+    }
+
+    /// Returns the expiries of all that counts against L, except `attempt`, if that includes a residual
+    /// evaluation at `credential`. Otherwise the entries alone decide, and the result is empty.
+    pub(super) fn list_expiries_with_residual(
+        &self,
+        attempt: Option<AttemptId>,
+        credential: CredentialId,
+        limits: &Limits,
+    ) -> Vec<Duration> {
+        let mut expiries: Vec<_> = (self.iter_residual())
+            .filter(|it| it.credential == credential && Some(it.attempt) != attempt)
+            .map(UnprovedEvaluation::get_expiry)
+            .collect();
+        if !expiries.is_empty() {
+            expiries.extend(self.list_counted(attempt, limits).into_iter().map(Entry::get_expiry));
+        }
+        expiries
+    }
+
+    /// Returns whether `attempt` may be evaluated at `credential`, beside the residual evaluations.
+    ///
+    /// An attempt that `is_confirmed` gets no entry, so [`Self::permits`] does not apply to it.
+    pub(super) fn permits_evaluation(
+        &self,
+        attempt: AttemptId,
+        credential: CredentialId,
+        is_confirmed: bool,
+        limits: &Limits,
+    ) -> bool {
+        let evaluations = &self.0.evaluations;
+        let has_no_new_entry = is_confirmed || evaluations.has_attempt(&attempt);
+        let is_new = !evaluations.contains(&attempt, credential);
+        self.list_expiries_with_residual(Some(attempt), credential, limits).len() < limits.total
+            && (!is_confirmed || self.permits(attempt, Class::Owner, limits))
+            && !(has_no_new_entry && is_new && self.has_max_evaluations(limits))
+    }
+
+    fn has_max_evaluations(&self, limits: &Limits) -> bool {
+        self.0.evaluations.get_all().len() >= MAX_EVALUATION_FACTOR * limits.total
     }
 
     pub(super) fn find_entry(&self, attempt: &AttemptId) -> Option<&Entry> {
-        self.0.iter().find(|entry| entry.key.attempt == *attempt)
+        self.0.entries.iter().find(|entry| entry.key.attempt == *attempt)
     }
 
     /// Returns the entries that occupy capacity, except that of `attempt`. Unproved ones count only
@@ -287,7 +369,7 @@ impl AttemptLog {
     /// than that. Counting them all would let a botnet fill the reserved parts.
     pub(super) fn list_counted(&self, attempt: Option<AttemptId>, limits: &Limits) -> Vec<&Entry> {
         let mut entries: Vec<_> =
-            self.0.iter().filter(|entry| Some(entry.key.attempt) != attempt).collect();
+            self.0.entries.iter().filter(|entry| Some(entry.key.attempt) != attempt).collect();
         if entries.len() > limits.open {
             keep_latest(&mut entries, limits.open, Entry::is_anonymous);
             keep_latest(&mut entries, limits.get_shared_count(), Entry::is_unproved);
@@ -320,9 +402,12 @@ impl AttemptLog {
         is_covered: impl Fn(EntryKey, u64) -> bool,
     ) -> Entry {
         let expiry_ms = u64::try_from(expiry.as_nanos().div_ceil(1_000_000)).unwrap_or(u64::MAX);
-        let mut entry = Entry { key, class, proof, expiry_ms, is_renewed: false };
+        let is_renewed = self.0.evaluations.has_attempt(&key.attempt);
+        let mut entry = Entry { key, class, proof, expiry_ms, is_renewed };
         // A row of release 0.2.0 has one entry for each version.
-        for existing in self.0.extract_if(.., |existing| existing.key.attempt == key.attempt) {
+        for existing in
+            self.0.entries.extract_if(.., |existing| existing.key.attempt == key.attempt)
+        {
             entry = Entry {
                 key: existing.key.merge(entry.key, &is_covered),
                 class: existing.class.merge(entry.class),
@@ -331,7 +416,7 @@ impl AttemptLog {
                 is_renewed: true,
             };
         }
-        self.0.push(entry);
+        self.0.entries.push(entry);
         entry
     }
 
@@ -339,7 +424,7 @@ impl AttemptLog {
     /// Returns whether the log changed.
     pub(super) fn resolve_proofs(&mut self, limits: &Limits) -> bool {
         let is_shared = |entry: &&mut Entry| entry.class != EntryClass::Owner;
-        let shared_entries: Vec<_> = self.0.iter_mut().filter(is_shared).collect();
+        let shared_entries: Vec<_> = self.0.entries.iter_mut().filter(is_shared).collect();
         let open_count = shared_entries.iter().filter(|it| it.class != EntryClass::Ticket).count();
         if shared_entries.len() <= limits.get_shared_count() && open_count <= limits.open {
             return false;
@@ -354,11 +439,29 @@ impl AttemptLog {
 
     /// Removes `recorded`, whose answer never left, unless another answer may depend on it.
     pub(super) fn roll_back(&mut self, recorded: &Entry) -> bool {
-        self.remove_where(|entry| entry == recorded && !entry.is_renewed)
+        let is_removed = self.remove_where(|entry| entry == recorded && !entry.is_renewed);
+        self.0.evaluations.remove_where(|it| is_removed && it.attempt == recorded.key.attempt);
+        is_removed
+    }
+
+    /// Applies a proof of `attempt`, which covers the entries that `is_covered` accepts, and the
+    /// evaluation at `credential` if it names one. Returns whether the log changed.
+    pub(super) fn apply_proof(
+        &mut self,
+        attempt: &AttemptId,
+        credential: Option<CredentialId>,
+        is_covered: impl Fn(EntryKey) -> bool,
+        limits: &Limits,
+    ) -> bool {
+        let is_changed = credential.is_some_and(|it| self.0.evaluations.remove_proved(attempt, it));
+        if self.has_max_evaluations(limits) && self.0.evaluations.has_attempt(attempt) {
+            return is_changed;
+        }
+        self.remove_confirmed(|key| key.attempt == *attempt && is_covered(*key)) || is_changed
     }
 
     /// Removes the entries for which `is_confirmed` holds. Returns whether there were any.
-    pub(super) fn remove_confirmed(&mut self, is_confirmed: impl Fn(&EntryKey) -> bool) -> bool {
+    fn remove_confirmed(&mut self, is_confirmed: impl Fn(&EntryKey) -> bool) -> bool {
         self.remove_where(|entry| is_confirmed(&entry.key))
     }
 
@@ -366,9 +469,9 @@ impl AttemptLog {
     /// they block every request until the dropped ones have expired. They become
     /// unconfirmable: a source could otherwise list logins of its own.
     pub(super) fn truncate(&mut self, count: usize) {
-        if self.0.len() > count {
-            keep_latest(&mut self.0, count, |_| true);
-            for entry in &mut self.0 {
+        if self.0.entries.len() > count {
+            keep_latest(&mut self.0.entries, count, |_| true);
+            for entry in &mut self.0.entries {
                 entry.class = EntryClass::Owner;
                 entry.key.version |= UNCONFIRMABLE_BIT;
             }
@@ -376,7 +479,7 @@ impl AttemptLog {
     }
 
     fn remove_where(&mut self, predicate: impl Fn(&Entry) -> bool) -> bool {
-        self.0.extract_if(.., |entry| predicate(entry)).count() > 0
+        self.0.entries.extract_if(.., |entry| predicate(entry)).count() > 0
     }
 }
 
@@ -424,12 +527,15 @@ impl From<&Confirmation> for EntryKey {
 impl Node {
     /// Returns the number of unconfirmed attempts that count against `account` at this node.
     pub fn count_attempts(&self, account: &AccountId) -> Result<usize, StoreError> {
-        Ok(AttemptLog::load(self, account)?.0.len())
+        Ok(AttemptLog::load(self, account)?.0.entries.len())
     }
 }
 
 #[cfg(test)]
 pub(super) mod tests {
+    use splitpass_crypto::Digest;
+    use splitpass_protocol::encoding::encode;
+
     use super::*;
 
     pub const EXPIRY: Duration = Duration::from_secs(3690);
@@ -477,14 +583,39 @@ pub(super) mod tests {
     fn renewal_merges_the_entries_that_release_0_2_0_kept_for_each_version() {
         let mut log = build_log(1, 0);
         let key = EntryKey { version: 2, ..build_key(0) };
-        log.0.push(Entry { key, ..log.0[0] });
+        log.0.entries.push(Entry { key, ..log.0.entries[0] });
         let entry = record(&mut log, key, Class::Open);
         assert_eq!(log.get_entries(), [entry]);
         assert!(!log.remove_confirmed(|key| key.version <= 2));
     }
 
     #[test]
+    fn evaluations_at_ever_new_credentials_fill_a_bounded_row() {
+        let (limits, mut log) = (Limits::new(&Settings::default()), AttemptLog::default());
+        for index in 0..=u8::MAX {
+            let (key, credential) = (build_key(index), Digest([index; 32]).into());
+            if log.permits(key.attempt, Class::Owner, &limits) {
+                assert!(log.permits_evaluation(key.attempt, credential, false, &limits));
+                record(&mut log, key, Class::Owner);
+                log.0.evaluations.record(key.attempt, credential, EXPIRY);
+                log.apply_proof(&key.attempt, None, |_| true, &limits);
+            }
+        }
+        assert_eq!(log.0.evaluations.get_all().len(), 9 * limits.total - 1);
+        let (attempt, credential) = (build_key(0).attempt, Digest([1; 32]).into());
+        assert!(!log.permits_evaluation(attempt, credential, false, &limits));
+    }
+
+    #[test]
+    fn row_of_an_earlier_format_has_its_entries_and_no_evaluation() {
+        let entries = build_log(2, 1).0.entries;
+        let row: Row = decode(&encode(&entries)).unwrap();
+        assert_eq!((row.entries, row.evaluations.get_all()), (entries, &[][..]));
+    }
+
+    #[test]
     fn row_fixtures_are_unchanged() {
+        splitpass_fixtures::check_encoding::<Row>("version-6/row-attempts");
         splitpass_fixtures::check_encoding::<Vec<Entry>>("version-1/row-attempts");
         splitpass_fixtures::check_encoding::<Vec<Entry>>("version-2/row-attempts");
         splitpass_fixtures::check_encoding::<Vec<Entry>>("version-5/row-attempts");

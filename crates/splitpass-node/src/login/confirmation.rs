@@ -9,6 +9,8 @@ use splitpass_protocol::store::StoreError;
 use splitpass_protocol::{AccountId, AttemptId};
 
 use super::attempts::{AttemptLog, EntryKey, Limits};
+use super::evaluations::CredentialId;
+use super::password_proof::check_count;
 use super::peer_check::{self, MAX_CHECKS_PER_REQUEST};
 use super::{admission, sign_statement};
 use crate::takeover::SigningContext;
@@ -16,6 +18,15 @@ use crate::{Node, records};
 
 /// The most signatures for a peer that are queued ahead of logins at one time.
 const SIGNATURE_CHUNK_LENGTH: usize = 16;
+
+/// What a recent attempt has proved.
+#[derive(Clone, Copy)]
+pub(super) struct ConfirmedAttempt {
+    /// The highest version whose password it proved.
+    pub version: u64,
+    /// The latest credential under which this node has verified a proof itself.
+    credential: Option<CredentialId>,
+}
 
 /// Removes the attempt of a statement that three operators signed.
 pub(crate) fn confirm(node: &Node, certified: &Certified<Statement>) -> Result<Response, Refusal> {
@@ -44,7 +55,21 @@ pub(super) fn is_confirmed(node: &Node, entry: &Confirmation) -> bool {
 
 /// Returns the highest version whose password `attempt` recently proved.
 pub(super) fn get_version(node: &Node, attempt: &AttemptId) -> Option<u64> {
-    node.login.confirmed.lock_shard(attempt).get(attempt).copied()
+    node.login.confirmed.lock_shard(attempt).get(attempt).map(|it| it.version)
+}
+
+/// Returns the credential whose password `attempt` recently proved to this node itself.
+pub(super) fn get_credential(node: &Node, attempt: &AttemptId) -> Option<CredentialId> {
+    node.login.confirmed.lock_shard(attempt).get(attempt)?.credential
+}
+
+/// Answers [`super::PeerRequest::GetProvedCredentials`].
+pub(super) fn list_credentials(
+    node: &Node,
+    attempts: &[AttemptId],
+) -> Result<Vec<Option<CredentialId>>, Refusal> {
+    check_count(attempts.len(), MAX_CHECKS_PER_REQUEST)?;
+    Ok(attempts.iter().map(|attempt| get_credential(node, attempt)).collect())
 }
 
 /// Returns whether a proof at `proved_version` shows that the same attempt was no guess at `key`.
@@ -69,27 +94,33 @@ pub(super) fn is_covered(
 pub(super) fn apply(node: &Node, confirmation: &Confirmation) -> Result<(), StoreError> {
     let limits = Limits::new(node.get_cluster().get_settings());
     let _guard = node.lock_account(&confirmation.account);
-    apply_locked(node, confirmation, &limits)
+    apply_locked(node, confirmation, None, &limits)
 }
 
-/// As [`apply`], for a caller that holds the account's lock.
+/// As [`apply`], for a caller that holds the account's lock. `credential` is the one under which this
+/// node has verified the proof, if any.
 pub(super) fn apply_locked(
     node: &Node,
     confirmation: &Confirmation,
+    credential: Option<CredentialId>,
     limits: &Limits,
 ) -> Result<(), StoreError> {
     let Confirmation { account, attempt, version } = confirmation;
+    let credential = credential.or_else(|| get_credential(node, attempt));
     {
         let mut shard = node.login.confirmed.lock_shard(attempt);
-        let version = *shard.get(attempt).map_or(version, |known| known.max(version));
-        shard.insert(*attempt, version, node.environment.get_monotonic_time());
+        let version = shard.get(attempt).map_or(*version, |known| known.version.max(*version));
+        let confirmed = ConfirmedAttempt { version, credential };
+        shard.insert(*attempt, confirmed, node.environment.get_monotonic_time());
     }
     let remove_entries = || {
         let mut log = AttemptLog::load(node, account)?;
-        let is_removed =
-            |key: &EntryKey| key.attempt == *attempt && is_covered(node, account, *key, *version);
-        if log.remove_confirmed(is_removed) {
+        let is_removed = |key| is_covered(node, account, key, *version);
+        if log.apply_proof(attempt, credential, is_removed, limits) {
             log.store(node, account)?;
+            if log.iter_residual().any(|it| it.attempt == *attempt) {
+                peer_check::schedule(node, *confirmation);
+            }
         }
         admission::release_locked(node, account, attempt, &log, limits);
         Ok(())

@@ -42,7 +42,8 @@ pub(crate) async fn finish(node: &Arc<Node>, request: FinishRequest) -> Result<R
         let guard = node.lock_account(&handshake.account);
         // The password was correct, so the attempt is no guess even if a check below fails.
         let confirmation = handshake.key.to_confirmation(handshake.account);
-        confirmation::apply_locked(node, &confirmation, &limits)?;
+        let credential = Some(handshake.credential_digest.into());
+        confirmation::apply_locked(node, &confirmation, credential, &limits)?;
         guard.check_epochs(Some(handshake.epochs))?;
         let record = credential::load_record(node, &handshake.account)?;
         // Under the lock, a write either precedes the version check or sees the lease.

@@ -7,6 +7,7 @@ mod admission;
 mod attempts;
 mod confirmation;
 mod credential;
+mod evaluations;
 mod finish;
 mod gauges;
 mod password_proof;
@@ -35,6 +36,7 @@ use splitpass_protocol::{AttemptId, HandshakeId, OperatorIndex};
 pub(super) use self::admission::release;
 pub(super) use self::confirmation::confirm;
 pub use self::credential::{build_evaluation_context, compute_version_tag};
+pub use self::evaluations::CredentialId;
 pub(super) use self::finish::{check_session, finish};
 pub(super) use self::password_proof::{keep_signature, prove_attempts};
 pub use self::report::{AttemptReport, AttemptSummary, Capacity};
@@ -46,7 +48,7 @@ use super::{Node, NodeParameters};
 use crate::expiring_map::ExpiringMap;
 use crate::pacer::Pacer;
 
-/// The most confirmed attempts in memory, at about 130 bytes each. The oldest is evicted.
+/// The most confirmed attempts in memory, at about 180 bytes each. The oldest is evicted.
 const MAX_CONFIRMED_COUNT: usize = 1 << 20;
 /// The most client signatures in memory, at about 190 bytes each. The oldest is evicted.
 const MAX_SIGNATURE_COUNT: usize = 1 << 18;
@@ -62,6 +64,9 @@ pub enum PeerRequest {
     SignConfirmations(Vec<Confirmation>),
     /// Asks for the signatures that clients sent with their `KE3`. Earlier releases refuse it.
     GetClientSignatures(Vec<AttemptId>),
+    /// Asks for the credential whose password each attempt proved to the peer itself. Releases before
+    /// format version 6 refuse it as invalid.
+    GetProvedCredentials(Vec<AttemptId>),
 }
 
 /// The response to a [`PeerRequest`].
@@ -71,14 +76,15 @@ pub enum PeerResponse {
     Signatures(#[borsh(deserialize_with = "read_answers")] Vec<Option<OperatorSignature>>),
     /// One element per requested attempt, in order.
     ClientSignatures(#[borsh(deserialize_with = "read_answers")] Vec<Option<ClientSignature>>),
+    /// One element per requested attempt, in order.
+    ProvedCredentials(#[borsh(deserialize_with = "read_answers")] Vec<Option<CredentialId>>),
 }
 
 pub(super) struct State {
     priority_key: PriorityKey,
     admission: admission::Queues,
     handshakes: ExpiringMap<HandshakeId, Box<finish::Handshake>>,
-    /// The highest version whose password each recent attempt proved.
-    confirmed: ExpiringMap<AttemptId, u64>,
+    confirmed: ExpiringMap<AttemptId, confirmation::ConfirmedAttempt>,
     signatures: ExpiringMap<AttemptId, ClientSignature>,
     retention: retention::Retention,
     checks: peer_check::Schedule,
@@ -121,6 +127,9 @@ pub(super) async fn handle_peer_request(
         }
         PeerRequest::GetClientSignatures(attempts) => {
             password_proof::list_signatures(node, &attempts).map(PeerResponse::ClientSignatures)
+        }
+        PeerRequest::GetProvedCredentials(attempts) => {
+            confirmation::list_credentials(node, &attempts).map(PeerResponse::ProvedCredentials)
         }
     }
 }

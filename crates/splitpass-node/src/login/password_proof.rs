@@ -12,7 +12,7 @@ use splitpass_protocol::statement::Confirmation;
 use splitpass_protocol::store::StoreError;
 use splitpass_protocol::{AccountId, AttemptId};
 
-use super::attempts::{AttemptLog, EntryKey, Limits};
+use super::attempts::{AttemptLog, Limits};
 use super::peer_check::MAX_CHECKS_PER_REQUEST;
 use super::{admission, confirmation, credential};
 use crate::Node;
@@ -30,11 +30,14 @@ pub(crate) async fn prove_attempts(
     {
         let guard = node.lock_account(&account);
         guard.check_serving()?;
-        let mut entries = AttemptLog::load(node, &account)?.get_entries().to_vec();
+        let log = AttemptLog::load(node, &account)?;
+        let mut attempts: Vec<_> = (log.get_entries().iter().map(|entry| entry.key.attempt))
+            .chain(log.iter_residual().map(|it| it.attempt))
+            .collect();
         let record = credential::load_record(node, &account)?;
         for PasswordProof { blinded_element, signature } in proofs {
             let attempt = AttemptId::derive(cluster.get_id(), &account, blinded_element);
-            if entries.extract_if(.., |entry| entry.key.attempt == attempt).count() == 0 {
+            if attempts.extract_if(.., |other| *other == attempt).count() == 0 {
                 continue;
             }
             // Only a holder of the password can cause more than one verification.
@@ -42,7 +45,8 @@ pub(crate) async fn prove_attempts(
                 break;
             }
             let confirmation = Confirmation { account, attempt, version: record.version };
-            confirmation::apply_locked(node, &confirmation, &limits)?;
+            let credential = Some(credential::get_digest(&record).into());
+            confirmation::apply_locked(node, &confirmation, credential, &limits)?;
         }
     }
     // The client discards its proofs, and an earlier request may have removed their entries.
@@ -89,9 +93,9 @@ pub(super) fn apply_signatures(
         return Ok(false);
     }
     let mut log = AttemptLog::load(node, account)?;
-    let is_removed = log.remove_confirmed(|key: &EntryKey| {
-        key.attempt == *attempt && confirmation::is_covered(node, account, *key, record.version)
-    });
+    let is_covered = |key| confirmation::is_covered(node, account, key, record.version);
+    let credential = Some(credential::get_digest(&record).into());
+    let is_removed = log.apply_proof(attempt, credential, is_covered, &limits);
     if is_removed {
         log.store(node, account)?;
         admission::release_locked(node, account, attempt, &log, &limits);
@@ -115,7 +119,7 @@ fn is_signed(
     opaque_record.verify(&build_password_proof_input(attempt), signature).is_ok()
 }
 
-fn check_count(count: usize, max_count: usize) -> Result<(), Refusal> {
+pub(super) fn check_count(count: usize, max_count: usize) -> Result<(), Refusal> {
     (count <= max_count).then_some(()).ok_or_else(|| {
         Refusal::InvalidRequest(format!(
             "the request has {count} attempts; the maximum is {max_count}"

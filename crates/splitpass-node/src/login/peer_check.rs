@@ -5,17 +5,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt as _;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use splitpass_crypto::ClientSignature;
 use splitpass_protocol::cluster::{Cluster, KeyPolicy};
+use splitpass_protocol::message::Refusal;
 use splitpass_protocol::statement::{Confirmation, OperatorSignature};
+use splitpass_protocol::store::StoreError;
 use splitpass_protocol::{AttemptId, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
-use super::attempts::{AttemptLog, EntryKey, Limits};
+use super::attempts::{AttemptLog, Entry, EntryKey, Limits};
+use super::evaluations::CredentialId;
 use super::{PeerRequest, PeerResponse, confirmation, password_proof};
-use crate::Node;
 use crate::pacer::{Pacer, QUORUM_COST, ROW_COST, TABLE_COST};
+use crate::{Node, PeerError};
 
 /// The most attempts in one request.
 pub(super) const MAX_CHECKS_PER_REQUEST: usize = 1024;
@@ -50,7 +53,13 @@ struct PeerQuery {
     check: Check,
     /// Whether every context of the attempt has expired, so that no peer can still confirm it.
     is_final: bool,
+    /// Whether the attempt has no entry, but a residual evaluation.
+    is_residual: bool,
     signatures: Vec<OperatorSignature>,
+    /// For a residual evaluation: the credential that the attempt has proved to each of these peers.
+    credentials: Vec<(OperatorIndex, CredentialId)>,
+    /// The peers whose release does not name credentials. They count as agreeing with the others.
+    outdated_peer_count: usize,
     client_signatures: Vec<ClientSignature>,
     answer_count: usize,
 }
@@ -130,7 +139,10 @@ async fn run_round(node: &Arc<Node>, limits: &Limits, now: Duration, pacer: &mut
         for query in queries {
             let may_verify =
                 query.signatures.len() >= THRESHOLD || !query.client_signatures.is_empty();
-            finish_query(node, &cluster, query);
+            match query.is_residual {
+                true => finish_residual_query(node, &query),
+                false => finish_query(node, &cluster, query),
+            }
             pacer.add_cost(if may_verify { QUORUM_COST } else { CHECK_COST }).await;
         }
     }
@@ -143,44 +155,67 @@ fn begin_query(node: &Node, limits: &Limits, check: Check) -> Option<PeerQuery> 
         reschedule(node, check.confirmation, UNREACHABLE_DELAY);
         return None;
     };
-    let entry = log.get_entries().iter().find(|entry| entry.key == key)?;
-    if confirmation::is_confirmed(node, &check.confirmation) {
+    let entry = log.get_entries().iter().find(|entry| entry.key == key);
+    if entry.is_some() && confirmation::is_confirmed(node, &check.confirmation) {
         // An earlier removal met a storage error. Another error schedules the check again.
         let _ = confirmation::apply(node, &check.confirmation);
         return None;
     }
-    let age = entry.get_age(limits, node.get_aging_stamp());
+    let residual = log.iter_residual().filter(|it| it.attempt == key.attempt);
+    let expiry = entry.map(Entry::get_expiry).or(residual.map(|it| it.get_expiry()).max())?;
+    let age = expiry.abs_diff(node.get_aging_stamp() + limits.attempt_lifetime);
     let is_final = age > 2 * limits.context_lifetime + FIRST_DELAY;
     Some(PeerQuery {
         check,
         is_final,
+        is_residual: entry.is_none(),
+        credentials: Vec::new(),
+        outdated_peer_count: 0,
         signatures: Vec::new(),
         client_signatures: Vec::new(),
         answer_count: 0,
     })
 }
 
-/// Collects the peers' signatures, and the client's from signers that form no quorum.
+/// Collects the peers' signatures or credentials, and the client's signatures from peers that form no
+/// quorum.
 async fn ask_peers(node: Arc<Node>, mut queries: Vec<PeerQuery>) -> Vec<PeerQuery> {
-    let build_request = PeerRequest::SignConfirmations;
-    for (operator, indices, response) in
-        call_peers(&node, &queries, |_, _| true, build_request).await
-    {
-        let PeerResponse::Signatures(signatures) = response else { continue };
+    let build_request = |it| PeerRequest::GetProvedCredentials(list_attempts(it));
+    let (signatures, credentials) = join(
+        call_peers(&node, &queries, |it, _| !it.is_residual, PeerRequest::SignConfirmations),
+        call_peers(&node, &queries, |it, _| it.is_residual, build_request),
+    )
+    .await;
+    for (operator, indices, result) in signatures {
+        let Ok(PeerResponse::Signatures(signatures)) = result else { continue };
         for (index, signature) in indices.into_iter().zip(signatures) {
             queries[index].add_answer(operator, signature);
         }
     }
-    let is_asked = |query: &PeerQuery, operator| {
+    for (operator, indices, result) in credentials {
+        match result {
+            Ok(PeerResponse::ProvedCredentials(credentials)) => {
+                for (index, credential) in indices.into_iter().zip(credentials) {
+                    queries[index].credentials.extend(credential.map(|it| (operator, it)));
+                }
+            }
+            Err(PeerError::Refused(Refusal::InvalidRequest(_))) => {
+                indices.into_iter().for_each(|index| queries[index].outdated_peer_count += 1);
+            }
+            _ => {}
+        }
+    }
+    let is_asked = |query: &PeerQuery, operator| match query.is_residual {
+        true => query.credentials.iter().any(|it| it.0 == operator && !query.has_quorum(it.1)),
         // Three signatures that have not ended an earlier round may be forged.
-        (query.signatures.len() < THRESHOLD || query.check.delay > FIRST_DELAY)
-            && query.signatures.iter().any(|it| it.operator == operator)
+        false => {
+            (query.signatures.len() < THRESHOLD || query.check.delay > FIRST_DELAY)
+                && query.signatures.iter().any(|it| it.operator == operator)
+        }
     };
-    let build_request = |confirmations: Vec<Confirmation>| {
-        PeerRequest::GetClientSignatures(confirmations.iter().map(|it| it.attempt).collect())
-    };
-    for (_, indices, response) in call_peers(&node, &queries, is_asked, build_request).await {
-        let PeerResponse::ClientSignatures(signatures) = response else { continue };
+    let build_request = |it| PeerRequest::GetClientSignatures(list_attempts(it));
+    for (_, indices, result) in call_peers(&node, &queries, is_asked, build_request).await {
+        let Ok(PeerResponse::ClientSignatures(signatures)) = result else { continue };
         for (index, signature) in indices.into_iter().zip(signatures) {
             queries[index].client_signatures.extend(signature);
         }
@@ -188,14 +223,18 @@ async fn ask_peers(node: Arc<Node>, mut queries: Vec<PeerQuery>) -> Vec<PeerQuer
     queries
 }
 
+fn list_attempts(confirmations: Vec<Confirmation>) -> Vec<AttemptId> {
+    confirmations.iter().map(|it| it.attempt).collect()
+}
+
 /// Sends one request to each peer node that holds any account of the `queries` that `is_asked`
-/// selects for its operator. Returns each response with the indices of its queries.
+/// selects for its operator. Returns each result with the indices of its queries.
 async fn call_peers(
     node: &Node,
     queries: &[PeerQuery],
     is_asked: fn(&PeerQuery, OperatorIndex) -> bool,
     build_request: fn(Vec<Confirmation>) -> PeerRequest,
-) -> Vec<(OperatorIndex, Vec<usize>, PeerResponse)> {
+) -> Vec<(OperatorIndex, Vec<usize>, Result<PeerResponse, PeerError>)> {
     let cluster = &*node.get_cluster();
     let mut groups = BTreeMap::new();
     for (index, query) in queries.iter().enumerate() {
@@ -210,11 +249,10 @@ async fn call_peers(
         let confirmations = indices.iter().map(|index| queries[*index].check.confirmation);
         let request = crate::PeerRequest::Login(build_request(confirmations.collect()));
         async move {
-            let response = node.call_node(operator, address, &request, REQUEST_TIMEOUT).await;
-            Some((operator, indices, response.ok()?))
+            (operator, indices, node.call_node(operator, address, &request, REQUEST_TIMEOUT).await)
         }
     });
-    join_all(calls.collect::<Vec<_>>()).await.into_iter().flatten().collect()
+    join_all(calls.collect::<Vec<_>>()).await
 }
 
 fn finish_query(node: &Node, cluster: &Cluster, query: PeerQuery) {
@@ -244,12 +282,46 @@ fn finish_query(node: &Node, cluster: &Cluster, query: PeerQuery) {
     }
 }
 
+/// Repeats the query until the attempt has no residual evaluation, or the peers have forgotten it.
+fn finish_residual_query(node: &Node, query: &PeerQuery) {
+    let Check { confirmation, delay } = query.check;
+    let mut is_removed = remove_evaluations(node, query) == Ok(true);
+    if !is_removed && !query.client_signatures.is_empty() {
+        let result =
+            password_proof::apply_signatures(node, &confirmation, &query.client_signatures);
+        is_removed = result == Ok(true);
+    }
+    if !is_removed && !query.is_final {
+        reschedule(node, confirmation, (3 * delay).min(MAX_DELAY));
+    }
+}
+
+/// Removes the evaluations at a credential that three peers name. Returns whether there were any.
+fn remove_evaluations(node: &Node, query: &PeerQuery) -> Result<bool, StoreError> {
+    let Confirmation { account, attempt, .. } = &query.check.confirmation;
+    let _guard = node.lock_account(account);
+    let mut log = AttemptLog::load(node, account)?;
+    // A start since the query's beginning may be a guess that the outdated peers know nothing of.
+    let is_removed = log.find_entry(attempt).is_none()
+        && (log.get_evaluations_mut())
+            .remove_where(|it| it.attempt == *attempt && query.has_quorum(it.credential));
+    if is_removed {
+        log.store(node, account)?;
+    }
+    Ok(is_removed)
+}
+
 fn reschedule(node: &Node, confirmation: Confirmation, delay: Duration) {
     let due_time = node.environment.get_monotonic_time() + delay;
     node.login.checks.insert(due_time, Check { confirmation, delay });
 }
 
 impl PeerQuery {
+    fn has_quorum(&self, credential: CredentialId) -> bool {
+        let witness_count = self.credentials.iter().filter(|it| it.1 == credential).count();
+        witness_count + self.outdated_peer_count >= THRESHOLD
+    }
+
     /// A peer counts only for itself, so the signers are distinct.
     fn add_answer(&mut self, operator: OperatorIndex, signature: Option<OperatorSignature>) {
         self.answer_count += 1;

@@ -61,7 +61,9 @@ impl Node {
         let has_capacity = |log: &AttemptLog, class| {
             let access = Access { class, generation };
             let usage = Usage::new(&log.list_counted(None, &limits), access.generation);
+            let credential = credential::get_digest(&record).into();
             select_class(access, &usage, &limits).is_some()
+                && log.list_expiries_with_residual(None, credential, &limits).len() < limits.total
         };
         let accepts_tickets = (cluster.get_settings().registrars.iter())
             .any(|registrar| check_registrar(self, &cluster, registrar, Action::Admit).is_ok());

@@ -13,6 +13,7 @@ use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::{StoreError, Table, WriteBatch};
 
 use super::attempts::{EntryKey, Limits};
+use super::confirmation::ConfirmedAttempt;
 use super::{CONFIRMED_LIFETIME, MAINTENANCE_INTERVAL};
 use crate::Node;
 use crate::expiring_map::ExpiringMap;
@@ -108,7 +109,8 @@ pub(super) async fn retain_for_silent_peers(
         .min();
     let Some(first_time) = first_time else { return Ok(()) };
 
-    let build_key = |attempt: &_, version: &_| EntryKey { attempt: *attempt, version: *version };
+    let build_key =
+        |attempt: &_, it: &ConfirmedAttempt| EntryKey { attempt: *attempt, version: it.version };
     let keys = node.login.confirmed.collect_period(first_time..now, pacer, build_key).await;
     let stamp = node.get_aging_stamp();
     for row in keys.chunks(MAX_ROW_LENGTH) {

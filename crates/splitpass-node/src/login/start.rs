@@ -19,6 +19,7 @@ use splitpass_protocol::{AccountId, AttemptId, Epochs, HandshakeId, Timestamp};
 
 use super::admission::{self, Admission, AdmissionRequest};
 use super::attempts::{Access, AttemptLog, Class, Entry, EntryClass, EntryKey, Limits};
+use super::evaluations::CredentialId;
 use super::finish::Handshake;
 use super::proof::{Proof, classify_entry};
 use super::{confirmation, credential};
@@ -328,6 +329,13 @@ impl Start<'_> {
         if matches!(decision, Decision::Admitted(_) | Decision::Wait(_)) {
             self.progress = Progress::HoldsCapacity;
         }
+        let credential = credential::get_digest(&snapshot.record).into();
+        let expiries = log.list_expiries_with_residual(Some(self.attempt), credential, limits);
+        if matches!(decision, Decision::Admitted(_)) && expiries.len() >= limits.total {
+            let retry_after_s = admission::compute_expiry_delay(node, expiries, limits);
+            let retry_after_s = retry_after_s.ok_or(Refusal::Busy)?;
+            return Ok((snapshot, Decision::Throttle { retry_after_s }));
+        }
         Ok((snapshot, decision))
     }
 
@@ -358,7 +366,9 @@ impl Start<'_> {
         };
 
         let key = EntryKey { attempt: self.attempt, version: record.version };
-        let position = self.record_attempt(&ke1, key, class, timestamp, proof, *epochs)?;
+        let credential_digest = credential::get_digest(record);
+        let target = (key, credential_digest.into());
+        let position = self.record_attempt(&ke1, target, class, timestamp, proof, *epochs)?;
         let output = (environment.evaluate(job).await)
             .map_err(|error| Refusal::InvalidRequest(error.to_string()))?;
         self.node.store.wait_until_durable(position).await?;
@@ -369,7 +379,6 @@ impl Start<'_> {
         // The node that forwards the finish may run an earlier release.
         let id = if self.hop == Hop::Client { id.mark_for_signature() } else { id };
         let state = output.state;
-        let credential_digest = credential::get_digest(record);
         let handshake = Handshake {
             state,
             account,
@@ -389,7 +398,7 @@ impl Start<'_> {
     fn record_attempt(
         &mut self,
         ke1: &Ke1,
-        key: EntryKey,
+        (key, credential): (EntryKey, CredentialId),
         class: EntryClass,
         timestamp: Timestamp,
         proof: Proof,
@@ -403,21 +412,31 @@ impl Start<'_> {
         check_freshness(node, timestamp, limits)?;
 
         let mut log = AttemptLog::load(node, account)?;
-        // A renewal cannot be rolled back, so it does not leave the validation to the evaluation.
-        if log.find_entry(&key.attempt).is_some() {
+        let is_confirmed = confirmation::is_confirmed(node, &key.to_confirmation(*account));
+        let is_proved =
+            is_confirmed && confirmation::get_credential(node, &key.attempt) == Some(credential);
+        // Only a new entry can be rolled back, so only it leaves the validation to the evaluation.
+        if log.find_entry(&key.attempt).is_some()
+            || log.get_evaluations().has_attempt(&key.attempt)
+            || is_confirmed && !is_proved
+        {
             ke1.validate().map_err(|error| Refusal::InvalidRequest(error.to_string()))?;
         }
-        let (position, progress) =
-            if confirmation::is_confirmed(node, &key.to_confirmation(*account)) {
-                (node.store.get_written_position(), Progress::NothingToUndo)
-            } else if log.permits(key.attempt, class.get_class(), limits) {
-                let is_covered =
-                    |key, version| confirmation::is_covered(node, account, key, version);
-                let entry = log.record(key, class, proof, expiry, is_covered);
-                (log.store(node, account)?, Progress::Recorded(entry))
-            } else {
-                return Err(Refusal::Busy);
-            };
+        let (position, progress) = if is_proved {
+            (node.store.get_written_position(), Progress::NothingToUndo)
+        } else if log.permits_evaluation(key.attempt, credential, is_confirmed, limits)
+            && (is_confirmed || log.permits(key.attempt, class.get_class(), limits))
+        {
+            let is_covered = |key, version| confirmation::is_covered(node, account, key, version);
+            let entry = (!is_confirmed).then(|| log.record(key, class, proof, expiry, is_covered));
+            log.get_evaluations_mut().record(key.attempt, credential, expiry);
+            if is_confirmed {
+                super::peer_check::schedule(node, key.to_confirmation(*account));
+            }
+            (log.store(node, account)?, entry.map_or(Progress::NothingToUndo, Progress::Recorded))
+        } else {
+            return Err(Refusal::Busy);
+        };
         admission::release_locked(node, account, &key.attempt, &log, limits);
         self.progress = progress;
         Ok(position)

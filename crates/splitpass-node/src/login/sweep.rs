@@ -7,7 +7,7 @@ use std::time::Duration;
 use splitpass_protocol::AccountId;
 use splitpass_protocol::store::StoreError;
 
-use super::attempts::{AttemptLog, Limits};
+use super::attempts::{AttemptLog, EntryKey, Limits};
 use super::peer_check::{self, MAX_SCHEDULED_COUNT};
 use super::{retention, transfer};
 use crate::Node;
@@ -46,14 +46,16 @@ async fn run_pass(node: &Node, is_first_pass: bool) -> Result<(), StoreError> {
         gauges.recount_page(&page, &limits);
         let mut expired_count = 0;
         for (account, log) in &page {
-            let entries = log.get_entries();
-            if entries.is_empty() {
+            if log.is_empty() {
                 expired_count += 1;
                 delete_if_expired(node, account)?;
                 pacer.add_cost(ROW_COST).await;
             }
-            for entry in entries.iter().filter(|_| is_first_pass) {
-                peer_check::schedule(node, entry.key.to_confirmation(*account));
+            let residual =
+                log.iter_residual().map(|it| EntryKey { attempt: it.attempt, version: 0 });
+            let keys = log.get_entries().iter().map(|entry| entry.key).chain(residual);
+            for key in keys.take_while(|_| is_first_pass) {
+                peer_check::schedule(node, key.to_confirmation(*account));
             }
         }
         // A long pass must not delay this table, whose rows expire in key order.
@@ -75,7 +77,7 @@ async fn run_pass(node: &Node, is_first_pass: bool) -> Result<(), StoreError> {
 fn delete_if_expired(node: &Node, account: &AccountId) -> Result<(), StoreError> {
     let _guard = node.lock_account(account);
     let mut log = AttemptLog::load(node, account)?;
-    if log.get_entries().is_empty() {
+    if log.is_empty() {
         log.store(node, account)?;
     }
     Ok(())

@@ -1,15 +1,7 @@
 //! Expected failures: what one malicious operator does alone, or with others' retired keys.
 
-use std::sync::Arc;
-
-use splitpass_protocol::Nonce;
 use splitpass_protocol::account::WriteValue;
 use splitpass_protocol::cluster::{EpochKeys, OperatorChange};
-use splitpass_protocol::message::Request;
-use splitpass_protocol::statement::{Certified, Statement};
-use splitpass_sim::guesser::Guesser;
-use splitpass_sim::workload::HeldLogin;
-use splitpass_verifier::Challenge;
 
 use super::fixture::*;
 
@@ -77,46 +69,4 @@ fn retired_signing_key_cannot_exclude_its_operator() {
         fixture.log_in(&[2, 3, 4], OLD_PASSWORD).is_ok(),
         "a retired key excludes its honest operator"
     );
-}
-
-/// Operators 2 and 3 hold one state, and operators 1, 4 and 5 another with the same version. Each
-/// attempt is a wrong guess at the first, and a login at the second.
-#[test]
-#[should_panic(expected = "logins to one state free the guesses at the other")]
-fn guess_limit_holds_while_two_states_have_one_version() {
-    let fixture = Fixture::new(4);
-    fixture.partition(&[get_name(2), get_name(3)]);
-    let record = fixture.read_record(1);
-    for (password, signers) in [(NEW_PASSWORD, [1, 2, 3]), (OTHER_PASSWORD, [1, 4, 5])] {
-        let value = WriteValue::Change(fixture.deal_credential(password));
-        let decided = fixture.certify(&record, Some(&value), signers);
-        for receiver in &signers[1..] {
-            fixture.offer(*receiver, std::slice::from_ref(&decided)).expect("it is certified");
-        }
-    }
-    fixture.wait_until_settled(&[1, 4, 5]);
-    let guess_limit = fixture.get_cluster().get_settings().guess_limit as usize;
-    let is_evaluated = |_: &usize| {
-        let (cluster, driver) = (fixture.get_cluster(), fixture.create_client_driver());
-        let guesser = Guesser::new(Arc::clone(&cluster), Arc::clone(&driver) as _);
-        let public_key = fixture.application_key.get_public_key();
-        let challenge =
-            Challenge { audience: "default".to_owned(), nonce: Nonce([0; 32]), public_key };
-        let mut login = HeldLogin::new(cluster, driver, USERNAME, OTHER_PASSWORD, challenge);
-        let (signers, targets) = ([1, 4, 5].map(get_operator), [2, 3].map(get_operator));
-        fixture.block_on(async {
-            assert!(login.open_envelope(&signers).await);
-            for operator in signers {
-                login.collect_signature(operator).await.expect("the password is correct");
-            }
-            let results = login.guess.request_evaluations(&targets).await;
-            let (_, request) = login.build_request().expect("three operators signed");
-            let Certified { statement, signatures } = request.token.decode().expect("it is valid");
-            let proof = Certified { statement: Statement::Session(statement), signatures };
-            guesser.broadcast_request(&targets, &Request::Confirm(proof)).await;
-            results.iter().all(|it| it.as_ref().is_ok_and(|it| it.evaluation.is_some()))
-        })
-    };
-    let guess_count = (0..2 * guess_limit).filter(is_evaluated).count();
-    assert!(guess_count <= guess_limit, "logins to one state free the guesses at the other");
 }

@@ -9,3 +9,4 @@ mod lifecycle;
 mod malicious;
 mod repair;
 mod settlement;
+mod two_states;

@@ -1,0 +1,146 @@
+//! The guess limit of a credential, while a malicious operator certifies another for its version.
+
+use futures::FutureExt as _;
+use futures::future::ready;
+use splitpass_node::{PeerRequest, login};
+use splitpass_protocol::Nonce;
+use splitpass_protocol::account::WriteValue;
+use splitpass_protocol::encoding::encode;
+use splitpass_protocol::message::{Refusal, Request};
+use splitpass_protocol::statement::{Certified, Statement};
+use splitpass_sim::workload::HeldLogin;
+use splitpass_verifier::Challenge;
+
+use super::fixture::*;
+use crate::support::{SECOND, decode_peer_call};
+
+/// The default L.
+const LIMIT: usize = 12;
+const SIGNERS: [u8; 3] = [1, 4, 5];
+const TARGETS: [u8; 2] = [2, 3];
+
+fn create_fixture(seed: u64) -> Fixture {
+    Fixture::with_settings(seed, |settings| settings.guess_limit = LIMIT as u32)
+}
+
+fn prepare_login(fixture: &Fixture, password: &str) -> HeldLogin {
+    let public_key = fixture.application_key.get_public_key();
+    let challenge = Challenge { audience: "default".to_owned(), nonce: Nonce([0; 32]), public_key };
+    let (cluster, driver) = (fixture.get_cluster(), fixture.create_client_driver());
+    HeldLogin::new(cluster, driver, USERNAME, password, challenge)
+}
+
+/// Completes `login` at [`SIGNERS`], and returns the request that confirms it elsewhere.
+fn complete_login(fixture: &Fixture, login: &mut HeldLogin) -> Request {
+    let signers = SIGNERS.map(get_operator);
+    assert!(fixture.block_on(login.open_envelope(&signers)));
+    for operator in signers {
+        fixture.block_on(login.collect_signature(operator)).expect("the password is correct");
+    }
+    let (_, request) = login.build_request().expect("three operators signed");
+    let Certified { statement, signatures } = request.token.decode().expect("it is valid");
+    Request::Confirm(Certified { statement: Statement::Session(statement), signatures })
+}
+
+/// Returns whether both [`TARGETS`] evaluate `login`.
+fn is_evaluated(fixture: &Fixture, login: &mut HeldLogin) -> bool {
+    let results = fixture.block_on(login.guess.request_evaluations(&TARGETS.map(get_operator)));
+    results.iter().all(|it| it.as_ref().is_ok_and(|it| it.evaluation.is_some()))
+}
+
+fn send_token(fixture: &Fixture, token: &Request) {
+    for target in TARGETS {
+        fixture.block_on(fixture.send_request(target, token)).expect("the token is valid");
+    }
+}
+
+/// Gives [`TARGETS`] one state, and [`SIGNERS`] another with the same version and [`OTHER_PASSWORD`].
+/// A login to the second is a wrong guess at the first. Only their records stay apart.
+fn fork_account(seed: u64) -> Fixture {
+    let fixture = create_fixture(seed);
+    let record = fixture.read_record(1);
+    fixture.drop_peer_requests(|_, request| matches!(request, PeerRequest::Repair(_)));
+    let changes = [(NEW_PASSWORD, [1, 2, 3], &TARGETS[..]), (OTHER_PASSWORD, SIGNERS, &SIGNERS)];
+    for (password, signers, receivers) in changes {
+        let value = WriteValue::Change(fixture.deal_credential(password));
+        let decided = fixture.certify(&record, Some(&value), signers);
+        for receiver in receivers {
+            fixture.offer(*receiver, std::slice::from_ref(&decided)).expect("it is certified");
+        }
+    }
+    fixture.advance_time(SECOND);
+    fixture
+}
+
+#[test]
+fn tokens_and_peers_confirmations_of_one_state_free_no_guess_at_the_other() {
+    // Whether the token precedes the guess, and whether it follows it.
+    for (is_token_early, is_token_late) in [(false, true), (true, false), (false, false)] {
+        let fixture = fork_account(4);
+        let make_guess = |_: &usize| {
+            let mut login = prepare_login(&fixture, OTHER_PASSWORD);
+            let token = complete_login(&fixture, &mut login);
+            is_token_early.then(|| send_token(&fixture, &token));
+            let is_evaluated = is_evaluated(&fixture, &mut login);
+            is_token_late.then(|| send_token(&fixture, &token));
+            fixture.advance_time(3 * SECOND);
+            is_evaluated
+        };
+        let guess_count = (0..2 * LIMIT).filter(make_guess).count();
+        assert_eq!(guess_count, LIMIT, "{is_token_early}, {is_token_late}");
+        fixture.restart(get_name(2));
+        fixture.advance_time(SETTLEMENT_TIMEOUT);
+        let report = fixture.get_node(get_name(2)).report_attempts(&fixture.account).unwrap();
+        assert!(!report.has_capacity.owner);
+    }
+}
+
+/// A change needs the password of only one of two states, so it may replace a credential whose password
+/// its author does not know.
+#[test]
+fn logins_after_a_change_free_no_guess_at_a_credential_that_is_installed_again() {
+    let fixture = create_fixture(5);
+    let [copied, own] = [NEW_PASSWORD, OTHER_PASSWORD].map(|it| fixture.deal_credential(it));
+    let install = |credential: &splitpass_protocol::account::Credential| {
+        let value = WriteValue::Change(credential.clone());
+        let decided = fixture.certify(&fixture.read_record(2), Some(&value), [1, 2, 3]);
+        fixture.offer(2, &[decided]).expect("it is certified");
+        fixture.wait_until_settled(&ALL_OPERATORS);
+    };
+    let make_guess = |_: &usize| {
+        install(&copied);
+        let mut login = prepare_login(&fixture, OTHER_PASSWORD);
+        let is_evaluated = is_evaluated(&fixture, &mut login);
+        install(&own);
+        send_token(&fixture, &complete_login(&fixture, &mut login));
+        is_evaluated
+    };
+    assert_eq!((0..2 * LIMIT).filter(make_guess).count(), LIMIT);
+    fixture.log_in(&[2, 3, 4], OTHER_PASSWORD).expect("the guesses were at another credential");
+}
+
+#[test]
+fn logins_that_only_a_token_confirms_use_up_no_limit_beside_current_and_earlier_releases() {
+    for outdated_peers in [&[][..], &[1], &SIGNERS] {
+        let fixture = create_fixture(6);
+        fixture.network.set_interceptor(move |network, call| match decode_peer_call(&call) {
+            Some((_, PeerRequest::Login(login::PeerRequest::GetProvedCredentials(_))))
+                if outdated_peers.contains(&call.destination.operator.get()) =>
+            {
+                let refusal = Refusal::InvalidRequest("unknown variant".to_owned());
+                ready(Ok(encode(&Err::<(), _>(refusal)))).boxed()
+            }
+            // Clients of earlier releases send no signature.
+            Some((_, PeerRequest::Login(login::PeerRequest::GetClientSignatures(_)))) => {
+                ready(Ok(encode(&Err::<(), _>(Refusal::Overloaded)))).boxed()
+            }
+            _ => network.transmit(call),
+        });
+        for _ in 0..3 * LIMIT {
+            let mut login = prepare_login(&fixture, OLD_PASSWORD);
+            assert!(is_evaluated(&fixture, &mut login), "{outdated_peers:?}");
+            send_token(&fixture, &complete_login(&fixture, &mut login));
+            fixture.advance_time(SECOND / 5);
+        }
+    }
+}
