@@ -140,6 +140,15 @@ describe("import-users", () => {
     }
   });
 
+  it("rejects a ban of a user who is already imported without one", async () => {
+    const createCsv = (flag: boolean) => `id,email,disabled\n1,a@example.com,${flag}\n`;
+    const result = await importUsers(createCsv(false), createCsv(true));
+    assert.equal(result.status, 1);
+    assert.match(result.stderr ?? "", /:2: .*run suspend-account/);
+    const { stdout } = await importUsers(createCsv(true), createCsv(true));
+    assert.equal(stdout, "0 added, 1 already present, 0 rejected\n");
+  });
+
   it("rejects a row whose ban it cannot read", async () => {
     const rows = ["banned,,", ",nein,", ",,2958465", ",,31/12/99", ",,forever"];
     const csv = rows.map((flags, id) => `${id},${id}@example.com,${flags}\n`).join("");

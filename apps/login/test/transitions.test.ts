@@ -39,7 +39,10 @@ async function deleteBesideChange(deployment: Deployment) {
 function defineTests(database: DatabaseName): void {
   const deployment = new Deployment();
   const legacyUsers = [createLegacyUser(0), createLegacyUser(1)] as const;
-  before(() => deployment.start({ database, legacyUsers: [...legacyUsers], hasBrowser: false }));
+  const bannedUser = { ...createLegacyUser(2), isDisabled: true };
+  before(() =>
+    deployment.start({ database, legacyUsers: [...legacyUsers, bannedUser], hasBrowser: false }),
+  );
   after(() => deployment.stop());
 
   /** Claims a new link in a new browser, and returns the remaining steps of its page. */
@@ -96,6 +99,13 @@ function defineTests(database: DatabaseName): void {
         assert.equal((await owner.agent.fetchUserinfo(await owner.agent.obtainTokens())).sub, id);
       });
     }
+
+    it("gives a legacy password no ticket after the import's suspension ends", async () => {
+      const { email, password } = bannedUser;
+      await deployment.runCommand("resume-account", email);
+      const reply = await new UserAgent(deployment).post("legacy/check", { email, password });
+      assert.deepEqual(reply, { code: "link_required" });
+    });
 
     it("gives overlapping logins of one browser one session", async () => {
       const user = await deployment.createUser();

@@ -50,7 +50,9 @@ export async function importUsers(config: Config, path: string) {
     const { addedIds, deletedIds } = await insertEntries(database, entries, (email) =>
       accounts.deriveUsername(email, 0),
     );
-    const query = database.selectFrom("accounts").select(["id", "email", "subject"]);
+    const query = database
+      .selectFrom("accounts")
+      .select(["id", "email", "subject", "is_suspended"]);
     const rows = await query
       .where(
         "id",
@@ -65,6 +67,11 @@ export async function importUsers(config: Config, path: string) {
         counts.existing++;
       } else if (row?.email === entry.email && addedIds.delete(entry.id)) {
         counts.added++;
+      } else if (row?.email && entry.is_suspended && !row.is_suspended) {
+        reject(
+          entry,
+          "the user is disabled, but already has an active account: run suspend-account",
+        );
       } else if (row && (row.email === entry.email || !row.email || row.subject)) {
         counts.existing++;
       } else if (row) {

@@ -48,11 +48,14 @@ const COMMANDS = {
       "Suspended the account, and ended its sessions and links.",
     ),
 
-  /** A thief of the mailbox may have requested links during the suspension. */
+  /**
+   * A thief of the mailbox may have requested links during the suspension. An import suspends
+   * without `DISTRUST_TICKETS`.
+   */
   "resume-account": (context: Context) =>
     changeAccount(
       context,
-      { ...END_LINKS, is_suspended: 0 },
+      { ...END_LINKS, ...(context.account.is_suspended && DISTRUST_TICKETS), is_suspended: 0 },
       "resumed",
       "The account can log in again.",
     ),

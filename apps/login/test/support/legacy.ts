@@ -13,6 +13,7 @@ export interface LegacyUser {
   id: string;
   email: string;
   password: string;
+  isDisabled?: boolean;
 }
 
 const HASH_FUNCTIONS = [
@@ -31,13 +32,13 @@ export function createLegacyUser(index: number, password = `the old café ${inde
 
 /** Writes `users.csv`, which both imports read. */
 export async function writeLegacyFile(directory: string, users: LegacyUser[]): Promise<void> {
-  const lines = users.map(async ({ id, email, password }, index) => {
+  const lines = users.map(async ({ id, email, password, isDisabled = false }, index) => {
     const hash = await HASH_FUNCTIONS[index % HASH_FUNCTIONS.length]?.(password);
-    return `${id},${email},"${hash}"\n`;
+    return `${id},${email},"${hash}",${isDisabled}\n`;
   });
   writeFileSync(
     join(directory, "users.csv"),
-    ["id,email,hash\n", ...(await Promise.all(lines))].join(""),
+    ["id,email,hash,disabled\n", ...(await Promise.all(lines))].join(""),
   );
 }
 
