@@ -1,17 +1,27 @@
-# Three lost disks destroy passwords after erasures or replacements (open)
+# Three lost disks destroyed passwords after erasures or replacements
 
 **Found by** a language model, by reading (KB4). One that tested the operators' tools showed that three replacements have the same effect as three `rotate erase` (operator2-03).
 
-**Cause.** A record's shares stay sealed to the keys of its last write. An operator that no longer has that key holds its share only on its own disks and data backups.
+**Cause.** A record's shares stay sealed to the keys of its last write. An operator that no longer had that key held its share only on its own disks and data backups. Two operators' state must give no test of a
+password, so nothing could restore three lost shares from the other two.
 
-**The argument that survives.** Two operators' state must give no test of a password. So once the three shares are gone, no procedure can restore them from the other two operators.
+**Fix.** An operator encrypts each share whose key is retired under its current keys, and stores that [copy](../docs/internals/recovery.md#copies-of-shares) at all four peers. A node asks for the copies when the helpers
+cannot supply a share. `rotate erase` refuses until all four peers have them. Clusters that have already erased or replaced keys get their copies after the upgrade, without a command.
 
-**What falls outside it.** The three operators still have their current keys, so their shares need not be gone. Each could seal its shares to its current HPKE key and store them at its peers, as a client does.
-That is as secret as a fresh credential, and the next `rotate erase` would void the copies in stolen backups. The storage key would not do, because it never rotates.
+| Choice | Reason |
+|---|---|
+| Symmetric encryption, not the HPKE of the first design | Anybody can seal to a public key, so a holder could have planted a wrong share. |
+| The key derives from the HPKE key and the storage key | The storage key never rotates, so alone it would undo `rotate erase`. The HPKE key alone would let a former operator forge copies for a successor that was given its old keys. |
+| In the record's row, not in a table | The next write, a deletion, the scrub and backups then cover the copies without new code. |
+| Counts per bucket, not a stored cursor | A holder's rebuild, rollback or corrupt row needs no case of its own. |
+| A copy names its key by the public key, not by the epoch | A superseded branch of `cluster.json` can have another key under the same epoch. |
 
-So a fix exists. It is untried, for lack of time. The copies are outside the certified record, so they need their own table, repair, takeover and resharding, and their own condition in `rotate erase`. They add 448 bytes per dormant account
-at each operator.
+**Cost.** Format version 6, and three new requests. 460 bytes per dormant account at each operator. Each retirement reads the dormant accounts' rows four times at its operator, and rewrites them once at each peer.
+That was not timed on a large store. `rotate erase` waits for it, and needs all operators on this release.
 
-**What changed.** The runbook named only `rotate erase`. It and `setup rejoin` now tell a replaced operator to take data backups, which restore the shares. That is no fix.
+**What remains.** The copies are made in the background, so three operators that all lose their disks while a replacement's copies are on their way can still lose shares. An older backup of one operator lacks the
+copies of later erasures.
 
-**Tests.** `password_survives_three_lost_disks_after_a_key_erasure` and `password_survives_the_lost_disks_of_three_replaced_operators` are expected failures.
+**Tests.** `password_survives_three_lost_disks_after_a_key_erasure` and `password_survives_the_lost_disks_of_three_replaced_operators` were expected failures. They are now in `recovery::shares::copies`, with tests of a second
+erasure, lying holders, a backup from before a resharding and an earlier release. `passwords_survive_three_lost_disks_right_after_rotate_erase` runs the real programs.
+The tester's script, without its `allow-recovery` steps, gets five `unavailable` from 0.3.0 and five logins now.

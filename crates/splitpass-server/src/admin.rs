@@ -77,6 +77,8 @@ pub enum AdminRequest {
         /// The revision of the command's `cluster.json`.
         revision: u64,
     },
+    /// Stores at each peer a copy of every share whose key is retired. Answered by [`AdminResponse::Done`].
+    ReplicateShares,
 }
 
 /// The response to an [`AdminRequest`].
@@ -229,6 +231,7 @@ async fn serve_request(
             server.node.merge_own_copies(&absent_nodes).await?
         }
         AdminRequest::CatchUp => server.node.catch_up().await?,
+        AdminRequest::ReplicateShares => server.node.replicate_shares().await?,
         AdminRequest::ReserveReplacement { target: (operator, node), replaced, revision } => {
             let is_granted = match find_other_node(server, operator, node)? {
                 Some(address) => {
@@ -306,6 +309,7 @@ impl AdminRequest {
             Self::GetStatus
             | Self::Describe
             | Self::CatchUp
+            | Self::ReplicateShares
             | Self::GetCluster
             | Self::GetPeerCluster(..)
             | Self::CountShares(..) => None,
@@ -346,5 +350,6 @@ mod tests {
         splitpass_fixtures::check_encoding::<AdminResponse>("version-3/admin-response");
         splitpass_fixtures::check_encoding::<AdminRequest>("version-4/admin-request");
         splitpass_fixtures::check_encoding::<AdminResponse>("version-4/admin-response");
+        splitpass_fixtures::check_encoding::<AdminRequest>("version-6/admin-request");
     }
 }

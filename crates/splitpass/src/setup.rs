@@ -181,7 +181,7 @@ pub fn run(command: SetupCommand) -> Result<()> {
                 "There, run `splitpass serve` without a data directory: the node rebuilds it."
             );
             println!(
-                "Once it has its shares, run `splitpass node backup` on each node: the key backup does not open the recovered shares."
+                "Once it has its shares, run `splitpass node backup` on each node: backups from before the replacement cannot be restored."
             );
         }
         SetupCommand::RestoreKeys { directory, backup, passphrase } => {

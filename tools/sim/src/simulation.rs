@@ -167,19 +167,20 @@ impl Simulation {
         }
     }
 
-    /// Gives `operator` private keys of key epoch 1. Returns the unpublished documents that add them,
+    /// Gives `operator` private keys of the next key epoch. Returns the unpublished documents that add them,
     /// activate them and retire the previous ones.
     pub fn prepare_rotation(&self, operator: OperatorIndex) -> [Cluster; 3] {
         let epoch_keys = self.scheduler.sample(EpochKeys::generate);
-        let public_keys = epoch_keys.build_public_keys(vec![operator.get(), 1]);
-        let keys = Arc::new(self.get_keys(operator).with_epoch(1, epoch_keys));
+        let key_epoch = self.get_cluster().get_operator(operator).get_newest_key_epoch() + 1;
+        let public_keys = epoch_keys.build_public_keys(vec![operator.get(), key_epoch as u8]);
+        let keys = Arc::new(self.get_keys(operator).with_epoch(key_epoch, epoch_keys));
         self.set_keys(&keys);
         let apply = |cluster: &Cluster, change| {
             cluster.change_own_entry(&keys, change).expect("the change is valid")
         };
         let added = apply(&self.get_cluster(), OperatorChange::AddKeys(public_keys));
-        let activated = apply(&added, OperatorChange::ActivateKeys(1));
-        let retired = apply(&activated, OperatorChange::RetireKeysBefore(1));
+        let activated = apply(&added, OperatorChange::ActivateKeys(key_epoch));
+        let retired = apply(&activated, OperatorChange::RetireKeysBefore(key_epoch));
         [added, activated, retired]
     }
 

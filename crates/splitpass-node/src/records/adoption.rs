@@ -12,7 +12,7 @@ use splitpass_protocol::store::{StoreError, Table};
 
 use super::audit_backlog::AuditLines;
 use super::login_record::reencrypt_shares;
-use super::shares::keep_held_share;
+use super::shares::inherit_shares;
 use super::signatures::report_retired_signatures;
 use super::storage::{RecordBatch, RecordRow, read_version};
 use super::{AcceptorState, History, LoginRecord, ProviderWrites, Record, SignatureChecks};
@@ -162,12 +162,10 @@ fn store_records(
         if !is_complete {
             node.ticket_caps.count_copied_record(node, record)?;
         }
-        let merged =
-            held.as_ref().and_then(|held| keep_held_share(node, account, held, row, login));
-        let (row, login) = merged.as_ref().map_or((row, login), |(row, login)| (row, login));
-        let mut row = row.clone();
+        let (mut row, mut login) = (row.clone(), login.clone());
+        inherit_shares(node, account, held.as_ref(), (&mut row, &mut login), is_complete);
         held.iter().for_each(|held| row.inherit_lineage(node, record, held));
-        changes.replace_record(account, held.as_ref(), Some((&row, login)));
+        changes.replace_record(account, held.as_ref(), Some((&row, &login)));
         if held_version.is_some_and(|held| record.state.has_set_recovery_key_since(held.version)) {
             changes.batch.delete(Table::Approvals, &account.0);
         }

@@ -19,8 +19,13 @@ impl BucketTree {
 
     /// Returns the buckets in `range` that have records.
     pub(crate) fn list_numbers(&self, range: BucketRange) -> Vec<u16> {
+        self.iter_buckets(range).map(|(number, _)| number).collect()
+    }
+
+    /// As [`Self::list_numbers`], with each bucket.
+    pub(crate) fn iter_buckets(&self, range: BucketRange) -> impl Iterator<Item = (u16, &Bucket)> {
         let entries = self.0[0].range(u32::from(range.first)..=u32::from(range.last));
-        entries.map(|(number, _)| *number as u16).collect()
+        entries.map(|(number, bucket)| (*number as u16, bucket))
     }
 
     /// Returns the bucket that `bucket` replaces.
@@ -85,6 +90,7 @@ mod tests {
         Bucket {
             summary: Summary { record_count: record_count.into(), progress: 1, checksum },
             share_counts: BTreeMap::from([(status, record_count)]),
+            ..Bucket::default()
         }
     }
 

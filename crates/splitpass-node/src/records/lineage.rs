@@ -3,7 +3,7 @@
 //! A state keeps only one time, and its certificate only the last ballot. The lineage has what later
 //! writes overwrite. It is not certified, and every rule that reads it is stricter without it.
 
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -214,13 +214,4 @@ pub(crate) fn import_lineages(
 /// Writes the last field of a [`RecordRow`].
 pub(super) fn write_lineage(lineage: &Option<Lineage>, writer: &mut impl Write) -> io::Result<()> {
     lineage.as_ref().map_or(Ok(()), |_| lineage.serialize(writer))
-}
-
-/// Reverses [`write_lineage`]. A row of format version 4 or earlier ends before this field.
-pub(super) fn read_lineage(reader: &mut impl Read) -> io::Result<Option<Lineage>> {
-    let mut tag = [0];
-    match reader.read(&mut tag)? {
-        0 => Ok(None),
-        _ => Option::deserialize_reader(&mut tag.chain(reader)),
-    }
 }

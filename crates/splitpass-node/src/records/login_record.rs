@@ -50,6 +50,7 @@ pub(crate) enum LocalShare {
     Held(EncryptedShare),
     Missing,
     Invalid,
+    PossiblyInvalid,
 }
 
 /// A share under its operator's storage key.
@@ -133,13 +134,14 @@ impl LocalShare {
             Self::Held(_) => ShareStatus::Unverified { key_epoch },
             Self::Missing => ShareStatus::Unreadable,
             Self::Invalid => ShareStatus::Invalid,
+            Self::PossiblyInvalid => ShareStatus::PossiblyInvalid,
         }
     }
 
     pub(super) fn into_ciphertext(self) -> Option<Vec<u8>> {
         match self {
             Self::Held(share) => Some(share.ciphertext),
-            Self::Missing | Self::Invalid => None,
+            Self::Missing | Self::Invalid | Self::PossiblyInvalid => None,
         }
     }
 }

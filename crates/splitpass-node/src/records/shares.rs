@@ -83,7 +83,13 @@ pub(crate) fn store_shares<T>(
         else {
             continue;
         };
-        let (mut row, share) = (held.clone(), build_share(&id.account, credential, value));
+        let share = match build_share(&id.account, credential, value) {
+            LocalShare::Missing if held.get_share_status() != Some(ShareStatus::Unreadable) => {
+                LocalShare::PossiblyInvalid
+            }
+            share => share,
+        };
+        let mut row = held.clone();
         row.set_share(node, &mut login, share);
         if row.get_share_status() != held.get_share_status() {
             changes.replace_record(&id.account, Some(&held), Some((&row, &login)));
@@ -120,25 +126,34 @@ pub(crate) fn reopen_share(node: &Node, account: &AccountId) -> Result<bool, Sto
     Ok(store_shares(node, &[(id, share)], |_, _, share| share.clone())? > 0)
 }
 
-/// Returns `row` and `login` with the share of `held`, if they have the same state and lack it.
+/// Gives `row` and `login`, which replace `held`, what the node has of the shares of their state.
 ///
-/// An abort replaces a record and keeps its state, whose key the operator may have erased.
-pub(super) fn keep_held_share(
+/// An abort replaces a record and keeps its state, whose key the operator may have erased. Outside a
+/// takeover, a new state lacks its share if any user has sealed it to such a key.
+pub(super) fn inherit_shares(
     node: &Node,
     account: &AccountId,
-    held: &RecordRow,
-    row: &RecordRow,
-    login: &LoginRecord,
-) -> Option<(RecordRow, LoginRecord)> {
-    if row.get_share_status() != Some(ShareStatus::Unreadable)
-        || row.get_version().digest != held.get_version().digest
-    {
-        return None;
+    held: Option<&RecordRow>,
+    (row, login): (&mut RecordRow, &mut LoginRecord),
+    is_partition_complete: bool,
+) {
+    let held = held.filter(|held| held.get_version().digest == row.get_version().digest);
+    row.share_copies = held.map(|held| held.share_copies.clone()).unwrap_or_default();
+    if row.get_share_status() != Some(ShareStatus::Unreadable) {
+        return;
     }
-    // A row that is lost to corruption must not prevent its own repair.
-    let held_login: LoginRecord = node.store.read(Table::Logins, &account.0).ok()??;
-    let share = LocalShare::Held(EncryptedShare::from_rows(held.get_share_status(), held_login)?);
-    let (mut row, mut login) = (row.clone(), login.clone());
-    row.set_share(node, &mut login, share);
-    Some((row, login))
+    let share = match held.map(RecordRow::get_share_status) {
+        None => is_partition_complete.then_some(LocalShare::PossiblyInvalid),
+        Some(Some(ShareStatus::PossiblyInvalid | ShareStatus::Invalid)) => {
+            Some(LocalShare::PossiblyInvalid)
+        }
+        Some(status) => {
+            // A row that is lost to corruption must not prevent its own repair.
+            let held_login = node.store.read(Table::Logins, &account.0).ok().flatten();
+            held_login.and_then(|it| EncryptedShare::from_rows(status, it)).map(LocalShare::Held)
+        }
+    };
+    if let Some(share) = share {
+        row.set_share(node, login, share);
+    }
 }

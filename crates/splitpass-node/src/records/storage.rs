@@ -1,6 +1,7 @@
 //! How a record is split between `Table::Logins` and `Table::Records`, and the indexes that follow it.
 
 use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -8,14 +9,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use splitpass_crypto::{Digest, SealedShare};
 use splitpass_protocol::account::{Credential, LiveAccount, WriteIntent, WriteKind};
-use splitpass_protocol::encoding::{DecodeError, decode};
+use splitpass_protocol::encoding::{DecodeError, decode, read_extension, write_extension};
 use splitpass_protocol::store::{Row, Store, StoreError, Table, WriteBatch};
 use splitpass_protocol::{AccountId, OPERATOR_COUNT};
 
 use super::bucket_tree::BucketTree;
 use super::feed::FeedCursor;
-use super::lineage::{Lineage, read_lineage, write_lineage};
+use super::lineage::{Lineage, write_lineage};
 use super::login_record::LocalShare;
+use super::share_copies::ShareCopies;
 use super::summary::{Bucket, BucketRange, ShareStatus, Summary, get_bucket};
 use super::{
     AccountState, Certificate, LoginCredential, LoginRecord, RecentWrite, Record, RecordVersion,
@@ -26,7 +28,7 @@ use crate::{Node, NodeParameters};
 const REBUILD_PART_COUNT: usize = 256;
 
 /// The value in [`Table::Records`]: what the account's [`LoginRecord`] lacks.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug)]
 pub(crate) struct RecordRow {
     version: u64,
     digest: Digest,
@@ -35,8 +37,37 @@ pub(crate) struct RecordRow {
     write_certificate: Option<Certificate>,
     abort_certificate: Option<Certificate>,
     shares: Option<(ShareStatus, [SealedShare; OPERATOR_COUNT])>,
-    #[borsh(serialize_with = "write_lineage", deserialize_with = "read_lineage")]
+    pub(crate) share_copies: ShareCopies,
     pub(crate) lineage: Option<Lineage>,
+}
+
+impl BorshSerialize for RecordRow {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.version, self.digest, self.predecessor, &self.recent_writes).serialize(writer)?;
+        (self.write_certificate, self.abort_certificate).serialize(writer)?;
+        let share_copies = Some(&self.share_copies).filter(|copies| !copies.is_empty());
+        write_extension(writer, &share_copies, &self.shares)?;
+        write_lineage(&self.lineage, writer)
+    }
+}
+
+impl BorshDeserialize for RecordRow {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (version, digest, predecessor, recent_writes, write_certificate, abort_certificate) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (share_copies, shares) = read_extension(reader)?;
+        Ok(Self {
+            version,
+            digest,
+            predecessor,
+            recent_writes,
+            write_certificate,
+            abort_certificate,
+            shares,
+            share_copies: share_copies.unwrap_or_default(),
+            lineage: read_last_field(reader)?,
+        })
+    }
 }
 
 /// The node's digests and the end of its feed, as last written to the store.
@@ -115,6 +146,7 @@ impl RecordRow {
             write_certificate,
             abort_certificate,
             shares,
+            share_copies: ShareCopies::new(),
             lineage: Some(Lineage::new(node)),
         };
         let abort_count = row.get_version().abort_count;
@@ -148,7 +180,11 @@ impl RecordRow {
     }
 
     fn build_bucket(&self, account: &AccountId) -> Bucket {
-        Bucket::from_record(account, &self.get_version(), self.get_share_status())
+        let copies = self.share_copies.iter();
+        Bucket {
+            copy_counts: copies.map(|(owner, copy)| ((*owner, copy.key_id), 1)).collect(),
+            ..Bucket::from_record(account, &self.get_version(), self.get_share_status())
+        }
     }
 
     pub(crate) fn get_share_status(&self) -> Option<ShareStatus> {
@@ -276,18 +312,15 @@ impl Index {
         self.missing_share_count.load(Ordering::Relaxed) > 0
     }
 
-    /// Returns the buckets in `range` that have a share for which `is_selected` holds.
-    pub(crate) fn list_buckets(
+    /// Returns the result of `get_count` for each bucket in `range` for which it is not 0.
+    pub(crate) fn count_by_bucket(
         &self,
         range: BucketRange,
-        is_selected: fn(ShareStatus) -> bool,
-    ) -> Vec<u16> {
+        get_count: impl Fn(&Bucket) -> u32,
+    ) -> BTreeMap<u16, u32> {
         let buckets = self.buckets.lock();
-        let mut numbers = buckets.list_numbers(range);
-        numbers.retain(|number| {
-            buckets.get_bucket(*number).share_counts.keys().copied().any(is_selected)
-        });
-        numbers
+        let counts = buckets.iter_buckets(range).map(|(number, it)| (number, get_count(it)));
+        counts.filter(|(_, count)| *count > 0).collect()
     }
 
     /// See [`BucketTree::find_group`].
@@ -309,9 +342,7 @@ impl<'a> RecordBatch<'a> {
         held: Option<&RecordRow>,
         rows: Option<(&RecordRow, &LoginRecord)>,
     ) {
-        let bucket = self.buckets.entry(get_bucket(account)).or_insert_with_key(|number| {
-            self.node.records.index.buckets.lock().get_bucket(*number)
-        });
+        let bucket = self.load_bucket(account);
         if let Some(held) = held {
             bucket.subtract_bucket(&held.build_bucket(account));
         }
@@ -322,6 +353,20 @@ impl<'a> RecordBatch<'a> {
         } else {
             self.batch.delete(Table::Records, key).delete(Table::Logins, key);
         }
+    }
+
+    /// Replaces the account's `held` row with `row`, which has the same state and the same login row.
+    pub(crate) fn replace_row(&mut self, account: &AccountId, held: &RecordRow, row: &RecordRow) {
+        let bucket = self.load_bucket(account);
+        bucket.subtract_bucket(&held.build_bucket(account));
+        bucket.add_bucket(&row.build_bucket(account));
+        self.batch.put(Table::Records, &account.0, row);
+    }
+
+    fn load_bucket(&mut self, account: &AccountId) -> &mut Bucket {
+        self.buckets
+            .entry(get_bucket(account))
+            .or_insert_with_key(|number| self.node.records.index.buckets.lock().get_bucket(*number))
     }
 
     /// Sets the digests of `range` to those of `rows`, which are all its records after this batch.
@@ -367,6 +412,17 @@ impl<'a> RecordBatch<'a> {
     }
 }
 
+/// Reads an `Option`, which is `None` too if the row is of an earlier format and ends before it.
+pub(super) fn read_last_field<T: BorshDeserialize>(
+    reader: &mut impl Read,
+) -> io::Result<Option<T>> {
+    let mut tag = [0];
+    match reader.read(&mut tag)? {
+        0 => Ok(None),
+        _ => Option::deserialize_reader(&mut tag.chain(reader)),
+    }
+}
+
 pub(crate) fn parse_key<const N: usize>(key: &[u8]) -> Result<[u8; N], DecodeError> {
     key.try_into()
         .map_err(|_| DecodeError::Malformed(format!("a key has {} bytes, not {N}", key.len())))
@@ -380,11 +436,20 @@ mod tests {
     fn row_fixtures_are_unchanged() {
         splitpass_fixtures::check_extended_encoding::<LoginRecord>("row-login", "history");
         for name in ["version-1/row-record", "version-2/row-record", "version-3/row-record"] {
-            splitpass_fixtures::check_encoding_without::<RecordRow>(name, "lineage");
+            splitpass_fixtures::check_samples::<RecordRow>(
+                name,
+                ", share_copies: {}, lineage: None",
+            );
         }
-        splitpass_fixtures::check_encoding::<RecordRow>("version-5/row-record");
-        splitpass_fixtures::check_encoding::<Bucket>("version-1/row-digest");
-        splitpass_fixtures::check_encoding::<Bucket>("version-3/row-digest");
+        splitpass_fixtures::check_samples::<RecordRow>(
+            "version-5/row-record",
+            ", share_copies: {}",
+        );
+        splitpass_fixtures::check_encoding::<RecordRow>("version-6/row-record");
+        for name in ["version-1/row-digest", "version-3/row-digest"] {
+            splitpass_fixtures::check_samples::<Bucket>(name, ", copy_counts: {}");
+        }
+        splitpass_fixtures::check_encoding::<Bucket>("version-6/row-digest");
         splitpass_fixtures::check_encoding::<FeedCursor>("version-1/row-feed-cursor");
         splitpass_fixtures::check_encoding::<(AccountId, RecordVersion)>("version-1/row-feed");
     }

@@ -1,14 +1,15 @@
 //! Digests of account ranges, maintained with every change of a record.
 
 use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_protocol::encoding::hash_with_domain;
 use splitpass_protocol::store::DamagedRange;
-use splitpass_protocol::{AccountId, Partition};
+use splitpass_protocol::{AccountId, OperatorIndex, Partition};
 
-use super::RecordVersion;
+use super::{KeyId, RecordVersion};
 
 /// An inclusive range of buckets. A bucket holds the accounts with equal first two bytes, so it lies
 /// in one partition and has about 600 of 40 million accounts.
@@ -37,7 +38,12 @@ pub(crate) struct Bucket {
     pub(crate) summary: Summary,
     /// Registered accounts by the state of this operator's share.
     pub(crate) share_counts: BTreeMap<ShareStatus, u32>,
+    #[borsh(serialize_with = "write_copy_counts", deserialize_with = "read_copy_counts")]
+    pub(crate) copy_counts: CopyCounts,
 }
+
+/// The numbers of [`super::ShareCopy`]s, by their owner and key.
+type CopyCounts = BTreeMap<(OperatorIndex, KeyId), u32>;
 
 /// Whether this operator holds its share of a credential.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -52,6 +58,24 @@ pub(crate) enum ShareStatus {
     /// As `Opened`, but an earlier release recovered it from three helpers. It may be wrong, or make a
     /// spliced credential look consistent, so it helps no recovery without a commitment.
     Unverified { key_epoch: u32 },
+    /// As `Unreadable`, but the client may be at fault: the helpers contradict each other, one has an
+    /// invalid share, or the record arrived after its key was erased. It does not end the node's readiness.
+    PossiblyInvalid,
+}
+
+impl ShareStatus {
+    /// Returns whether the share awaits recovery.
+    pub(crate) fn is_missing(self) -> bool {
+        matches!(self, Self::Unreadable | Self::PossiblyInvalid)
+    }
+
+    /// Returns the epoch to which the client sealed the share, if the node holds it.
+    pub(crate) fn get_key_epoch(self) -> Option<u32> {
+        match self {
+            Self::Opened { key_epoch } | Self::Unverified { key_epoch } => Some(key_epoch),
+            Self::Unreadable | Self::Invalid | Self::PossiblyInvalid => None,
+        }
+    }
 }
 
 pub(crate) fn get_bucket(account: &AccountId) -> u16 {
@@ -157,7 +181,7 @@ impl Bucket {
         share: Option<ShareStatus>,
     ) -> Self {
         let share_counts = share.into_iter().map(|status| (status, 1)).collect();
-        Self { summary: Summary::from_record(account, version), share_counts }
+        Self { summary: Summary::from_record(account, version), share_counts, ..Self::default() }
     }
 
     /// Returns the number of registered accounts.
@@ -167,7 +191,11 @@ impl Bucket {
 
     /// Returns the number of shares that await recovery.
     pub(crate) fn count_missing_shares(&self) -> u64 {
-        self.share_counts.get(&ShareStatus::Unreadable).map_or(0, |count| u64::from(*count))
+        self.count_shares(ShareStatus::Unreadable) + self.count_shares(ShareStatus::PossiblyInvalid)
+    }
+
+    pub(crate) fn count_shares(&self, status: ShareStatus) -> u64 {
+        self.share_counts.get(&status).map_or(0, |count| u64::from(*count))
     }
 
     /// Returns the number of shares that derive from a recovery with only three helpers.
@@ -180,19 +208,38 @@ impl Bucket {
 
     pub(crate) fn add_bucket(&mut self, other: &Self) {
         self.summary = self.summary.add_summary(other.summary);
-        for (status, count) in &other.share_counts {
-            *self.share_counts.entry(*status).or_default() += count;
-        }
+        add_counts(&mut self.share_counts, &other.share_counts);
+        add_counts(&mut self.copy_counts, &other.copy_counts);
     }
 
     /// Removes the records of `other`, which are all in this bucket.
     pub(crate) fn subtract_bucket(&mut self, other: &Self) {
         self.summary = self.summary.add_summary(other.summary.negate());
-        self.share_counts.retain(|status, count| {
-            *count -= other.share_counts.get(status).unwrap_or(&0);
-            *count > 0
-        });
+        subtract_counts(&mut self.share_counts, &other.share_counts);
+        subtract_counts(&mut self.copy_counts, &other.copy_counts);
     }
+}
+
+fn add_counts<K: Copy + Ord>(counts: &mut BTreeMap<K, u32>, other: &BTreeMap<K, u32>) {
+    for (key, count) in other {
+        *counts.entry(*key).or_default() += count;
+    }
+}
+
+fn subtract_counts<K: Ord>(counts: &mut BTreeMap<K, u32>, other: &BTreeMap<K, u32>) {
+    counts.retain(|key, count| {
+        *count -= other.get(key).unwrap_or(&0);
+        *count > 0
+    });
+}
+
+/// Writes the last field of a [`Bucket`], which is absent if it is empty, as in format version 5.
+fn write_copy_counts(counts: &CopyCounts, writer: &mut impl Write) -> io::Result<()> {
+    if counts.is_empty() { Ok(()) } else { Some(counts).serialize(writer) }
+}
+
+fn read_copy_counts(reader: &mut impl Read) -> io::Result<CopyCounts> {
+    Ok(super::storage::read_last_field(reader)?.unwrap_or_default())
 }
 
 #[cfg(test)]

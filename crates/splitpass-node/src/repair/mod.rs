@@ -26,7 +26,6 @@ pub(super) use self::replacement::replace_partial_records;
 pub(super) use self::serve::handle_peer_request;
 pub(super) use self::sync::{announce_record, fetch_account, sync_account};
 use super::{Node, NodeParameters};
-use crate::records::summary::ShareStatus;
 use crate::records::{BucketRange, FeedCursor, FeedPage, Record, RecordVersion, Summary};
 
 /// The most records in one message: about 1.3 MB.
@@ -187,14 +186,12 @@ impl Node {
             *lag = now.saturating_sub(time).max(*lag);
         }
         for (status, count) in index.sum_ranges(&ranges).share_counts {
-            match status {
-                ShareStatus::Opened { key_epoch } | ShareStatus::Unverified { key_epoch } => {
+            match status.get_key_epoch() {
+                Some(key_epoch) => {
                     *statistics.account_counts_by_key_epoch.entry(key_epoch).or_default() +=
                         u64::from(count);
                 }
-                ShareStatus::Unreadable | ShareStatus::Invalid => {
-                    statistics.unreadable_share_count += u64::from(count);
-                }
+                None => statistics.unreadable_share_count += u64::from(count),
             }
         }
         statistics

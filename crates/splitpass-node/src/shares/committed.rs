@@ -66,11 +66,14 @@ async fn find_dealings(
         if let Some(found) = found {
             found_states.push(found);
         } else if commitments.len() >= THRESHOLD {
-            requester.report_dispute(id.account, 1);
+            requester.report_dispute(&[*id]);
         } else if is_dealing_invalid(lists.iter().filter_map(|(_, list)| list[index].err())) {
             invalid_states.push((*id, ()));
         } else {
             lacking_index = Some(index);
+            if lists.iter().any(|(_, list)| list[index] == Err(Holding::InvalidShare)) {
+                requester.possibly_invalid_states.insert(id.account, *id);
+            }
         }
         pacer.add_cost(2 * COMMITMENT_COST).await;
     }
@@ -132,7 +135,7 @@ async fn collect_terms(
         let (share, failed_sets) =
             session.recovery.combine_committed_terms(&terms, &state.commitment);
         match share {
-            Some(share) => shares.push((state.id, share)),
+            Some(share) => shares.push((state.id, (share, true))),
             None => lacking_index = Some(index),
         }
         if !failed_sets.is_empty() {

@@ -103,8 +103,7 @@ async fn offer_shares(
     partition: Partition,
     owner: &NodeAddress,
 ) -> Result<(), PeerError> {
-    let is_held =
-        |status| matches!(status, ShareStatus::Opened { .. } | ShareStatus::Unverified { .. });
+    let is_held = |status: ShareStatus| status.get_key_epoch().is_some();
     let mut after = None;
     while let states = list_states(node, partition, is_held, after).await.map_err(Refusal::from)?
         && let Some(last) = states.last()
@@ -140,7 +139,7 @@ fn has_all_keys(node: &Node, partition: Partition) -> bool {
     sum_partition(node, partition).share_counts.keys().all(|status| match status {
         ShareStatus::Opened { key_epoch } => keys.get_sealing_key(*key_epoch).is_some(),
         ShareStatus::Unverified { .. } => false,
-        ShareStatus::Unreadable | ShareStatus::Invalid => true,
+        ShareStatus::Unreadable | ShareStatus::Invalid | ShareStatus::PossiblyInvalid => true,
     })
 }
 
@@ -150,9 +149,7 @@ pub(super) async fn take_shares(
     source: NodeId,
 ) -> Result<PeerResponse, Refusal> {
     let cluster = node.get_cluster();
-    if partition.0 >= cluster.get_settings().partition_count || !node.is_serving(partition) {
-        return Err(Refusal::NotReady(format!("partition {} is not served", partition.0)));
-    }
+    check_serving(node, partition)?;
     if sum_partition(node, partition).count_missing_shares() > 0 {
         let address = cluster.get_operator(node.operator).get_node(source);
         let address =
@@ -178,7 +175,16 @@ pub(super) async fn read_encrypted_shares(
     Ok(shares)
 }
 
-async fn call_own_node(
+/// Fails unless `partition`, which a peer has named, exists and this node serves it.
+pub(super) fn check_serving(node: &Node, partition: Partition) -> Result<(), Refusal> {
+    let partition_count = node.get_cluster().get_settings().partition_count;
+    if partition.0 >= partition_count || !node.is_serving(partition) {
+        return Err(Refusal::NotReady(format!("partition {} is not served", partition.0)));
+    }
+    Ok(())
+}
+
+pub(super) async fn call_own_node(
     node: &Node,
     address: &NodeAddress,
     request: PeerRequest,

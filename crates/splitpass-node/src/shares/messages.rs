@@ -1,12 +1,14 @@
 //! The requests and responses of share recovery.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_crypto::{DealingCommitment, Element, ShareProof};
 use splitpass_protocol::statement::OperatorSignature;
 use splitpass_protocol::{NodeId, OperatorIndex, Partition};
 
 use super::ShareCounts;
-use crate::records::{EncryptedShare, StateId};
+use crate::records::{EncryptedShare, KeyId, ShareCopy, StateId};
 
 /// The most accounts in one request. The largest response to it has 400 kB.
 pub const MAX_BATCH_SIZE: usize = 2048;
@@ -46,6 +48,23 @@ pub enum PeerRequest {
     GetCommitments(Vec<StateId>),
     /// The second round, with one dealing per state. Answered by [`PeerResponse::CommittedTerms`].
     ContributeCommitted(Batch, Vec<DealingCommitment>),
+    /// Answered by [`PeerResponse::CopyCounts`].
+    CountCopies {
+        /// A partition that the receiver serves.
+        partition: Partition,
+        /// The sender's current HPKE key.
+        key_id: KeyId,
+    },
+    /// From `owner`, or from a node of the receiver's operator that is about to delete the copies.
+    /// Answered by [`PeerResponse::HeldCount`] once they are durable.
+    HoldCopies {
+        /// The operator whose shares these are.
+        owner: OperatorIndex,
+        /// Ascending by account.
+        copies: Vec<(StateId, ShareCopy)>,
+    },
+    /// Answered by [`PeerResponse::Copies`].
+    GetCopies(Vec<StateId>),
 }
 
 /// The answer to a [`PeerRequest`].
@@ -82,6 +101,12 @@ pub enum PeerResponse {
         /// For each state, whether the helper has a share that matches the credential's commitment.
         is_included: Vec<bool>,
     },
+    /// By bucket: how many of the sender's copies the receiver durably holds under the named key.
+    CopyCounts(BTreeMap<u16, u32>),
+    /// How many of the states in the request are the receiver's current ones.
+    HeldCount(u32),
+    /// One element per state in the request.
+    Copies(Vec<CopyHolding>),
 }
 
 /// The shares that the sender asks for.
@@ -100,6 +125,15 @@ pub struct SignedProof {
     pub proof: ShareProof,
     /// The helper's signature over the proof and the [`super::Session`]'s context.
     pub signature: OperatorSignature,
+}
+
+/// What a peer has of the sender's share of one state.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct CopyHolding {
+    /// The copy, if it holds one.
+    pub copy: Option<ShareCopy>,
+    /// Whether the peer lacks its own share, for a reason that the account's client can cause.
+    pub is_possibly_invalid: bool,
 }
 
 /// What a helper has of one state.

@@ -1,13 +1,16 @@
 //! Recovering the shares that this node cannot open. See `docs/internals/recovery.md`.
 
 mod committed;
+mod copy_holder;
 mod handover;
 mod helper;
 mod invalid;
 mod messages;
 mod pass;
 mod replacement;
+mod replication;
 mod requester;
+mod restoration;
 mod session;
 mod uncommitted;
 
@@ -21,14 +24,20 @@ use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
 
+pub(crate) use self::copy_holder::hand_over_copies;
 pub(crate) use self::handover::{copy_shares, hand_over_shares};
 pub(crate) use self::invalid::{examine_invalid_shares, is_examination_due};
-pub use self::messages::{Batch, Holding, MAX_BATCH_SIZE, PeerRequest, PeerResponse, SignedProof};
+pub use self::messages::{
+    Batch, CopyHolding, Holding, MAX_BATCH_SIZE, PeerRequest, PeerResponse, SignedProof,
+};
 pub(crate) use self::pass::recover_shares;
 pub use self::replacement::RESERVATION_LIFETIME;
+pub use self::replication::ReplicationError;
+pub(crate) use self::replication::{has_retired_keys, maintain_copies};
 pub use self::session::Session;
 use crate::audit_budget::AuditBudget;
 use crate::peer::build_variant_error;
+use crate::records::summary::ShareStatus;
 use crate::{Node, PeerError};
 
 /// The timeout of a request about one [`Batch`], whose rows a peer may have to read from disk.
@@ -40,6 +49,8 @@ const COMMITMENT_COST: usize = 128;
 pub(super) struct State {
     /// By requester.
     reservations: Mutex<[Option<replacement::Reservation>; OPERATOR_COUNT]>,
+    /// By peer.
+    complete_partitions: [replication::CompletePartitions; OPERATOR_COUNT],
     /// Limits each requester's lines in the audit log.
     audit_budgets: [AuditBudget; OPERATOR_COUNT],
     /// This operator's newest key epoch when the invalid shares were last examined.
@@ -99,6 +110,15 @@ impl Node {
     /// helpers' lies. Recovery continues, and [`Self::count_shares`] still counts them.
     pub fn tolerate_missing_shares(&self, count: u64) {
         self.shares.tolerated_count.store(count, Ordering::Relaxed);
+    }
+
+    /// Returns whether the node lacks more shares than it tolerates, not counting those that their own
+    /// client may have made unrecoverable. Otherwise one user could keep it from being ready.
+    pub fn is_awaiting_shares(&self) -> bool {
+        let index = &self.records.index;
+        index.has_missing_shares()
+            && index.sum_ranges(&self.list_served_ranges()).count_shares(ShareStatus::Unreadable)
+                > self.shares.tolerated_count.load(Ordering::Relaxed)
     }
 
     /// Returns the missing part in percent, rounded up. Outsiders learn no number of accounts from it.
@@ -161,6 +181,16 @@ pub(super) async fn handle_peer_request(
         PeerRequest::GetCommitments(states) => helper::list_commitments(node, &states).await,
         PeerRequest::ContributeCommitted(batch, dealings) => {
             helper::contribute_committed_terms(node, sender, &batch, &dealings).await
+        }
+        PeerRequest::CountCopies { partition, key_id } => {
+            let counts = copy_holder::count_copies(node, sender, partition, key_id).await;
+            counts.map(PeerResponse::CopyCounts)
+        }
+        PeerRequest::HoldCopies { owner, copies } => {
+            copy_holder::hold_copies(node, sender, owner, &copies).await
+        }
+        PeerRequest::GetCopies(states) => {
+            copy_holder::read_copies(node, sender, &states).await.map(PeerResponse::Copies)
         }
         PeerRequest::GetEncryptedShares(_)
         | PeerRequest::TakeShares { .. }

@@ -64,7 +64,7 @@ pub(super) async fn list_missing_states(
     partition: Partition,
     after: Option<AccountId>,
 ) -> Result<Vec<StateId>, StoreError> {
-    list_states(node, partition, |status| status == ShareStatus::Unreadable, after).await
+    list_states(node, partition, ShareStatus::is_missing, after).await
 }
 
 /// Returns the first [`MAX_BATCH_SIZE`] states of `partition` above `after` whose share `is_selected`.
@@ -72,10 +72,24 @@ pub(super) async fn list_states(
     node: &Node,
     partition: Partition,
     is_selected: fn(ShareStatus) -> bool,
+    after: Option<AccountId>,
+) -> Result<Vec<StateId>, StoreError> {
+    let counts = node.records.index.count_by_bucket(get_range(node, partition), |bucket| {
+        bucket.share_counts.keys().copied().any(is_selected).into()
+    });
+    let is_row_selected = |row: &RecordRow| row.get_share_status().is_some_and(is_selected);
+    list_bucket_states(node, &Vec::from_iter(counts.into_keys()), is_row_selected, after).await
+}
+
+/// Returns the first [`MAX_BATCH_SIZE`] states above `after` in the ascending `buckets` whose row `is_selected`.
+pub(super) async fn list_bucket_states(
+    node: &Node,
+    buckets: &[u16],
+    is_selected: impl Fn(&RecordRow) -> bool,
     mut after: Option<AccountId>,
 ) -> Result<Vec<StateId>, StoreError> {
     let (mut states, mut pacer) = (Vec::new(), Pacer::for_bulk_work(node));
-    for bucket in node.records.index.list_buckets(get_range(node, partition), is_selected) {
+    for &bucket in buckets {
         let (first, last) = BucketRange { first: bucket, last: bucket }.get_accounts().into_inner();
         let mut row_count = SCAN_CHUNK_SIZE;
         while row_count == SCAN_CHUNK_SIZE && after < Some(last) {
@@ -83,9 +97,7 @@ pub(super) async fn list_states(
             let rows = RecordRow::scan(node, &accounts, SCAN_CHUNK_SIZE)?;
             row_count = rows.len();
             for (account, row) in rows {
-                if after.replace(account) < Some(account)
-                    && row.get_share_status().is_some_and(is_selected)
-                {
+                if after.replace(account) < Some(account) && is_selected(&row) {
                     states.push(StateId { account, digest: row.get_version().digest });
                     if states.len() == MAX_BATCH_SIZE {
                         return Ok(states);
@@ -103,7 +115,7 @@ pub(super) fn sum_partition(node: &Node, partition: Partition) -> Bucket {
     node.records.index.sum_ranges(&[get_range(node, partition)])
 }
 
-fn get_range(node: &Node, partition: Partition) -> BucketRange {
+pub(super) fn get_range(node: &Node, partition: Partition) -> BucketRange {
     BucketRange::from_partition(partition, node.get_cluster().get_settings().partition_count)
 }
 

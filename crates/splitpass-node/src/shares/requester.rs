@@ -1,12 +1,15 @@
 //! Recovering one list of this operator's shares: the steps that both kinds of credential have in common.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
 use splitpass_crypto::{Share, Zeroizing};
 use splitpass_protocol::store::StoreError;
-use splitpass_protocol::{AccountId, OperatorIndex, THRESHOLD};
+use splitpass_protocol::{AccountId, OperatorIndex, Partition, THRESHOLD};
 
-use super::{BATCH_TIMEOUT, Holding, PeerRequest, PeerResponse, Session, committed, uncommitted};
+use super::{
+    BATCH_TIMEOUT, Holding, PeerRequest, PeerResponse, Session, committed, restoration, uncommitted,
+};
 use crate::pacer::{Pacer, ROW_COST};
 use crate::peer::build_response_error;
 use crate::records::login_record::LocalShare;
@@ -15,7 +18,7 @@ use crate::records::{EncryptedShare, LoginCredential, StateId};
 use crate::{NetworkError, Node, PeerError};
 
 /// The shares that are stored under one hold of the partition's lock, for which logins may wait.
-const STORE_CHUNK_SIZE: usize = 16;
+pub(super) const STORE_CHUNK_SIZE: usize = 16;
 /// The states with a commitment in one request. A backlogged helper needs about 2 s for them.
 const COMMITTED_BATCH_SIZE: usize = 512;
 
@@ -33,6 +36,8 @@ pub(super) struct Outcome {
 pub(super) struct Requester<'a> {
     pub(super) node: &'a Node,
     pub(super) outcome: Outcome,
+    /// The states that stay missing for a reason that their client can cause.
+    pub(super) possibly_invalid_states: BTreeMap<AccountId, StateId>,
 }
 
 /// Recovers the shares of `states`, which ascend within one partition and fit in one [`super::Batch`].
@@ -44,7 +49,7 @@ pub(super) async fn recover_states(
 ) -> Result<Outcome, StoreError> {
     let (mut committed_states, mut uncommitted_states) = (Vec::new(), Vec::new());
     let mut pacer = Pacer::for_bulk_work(node);
-    for id in states {
+    for &id in &states {
         match read_login(node, &id)?.and_then(|(_, login)| Some(login.account?.header.record)) {
             Some(record) if record.has_commitment() => committed_states.push((id, record)),
             Some(_) => uncommitted_states.push(id),
@@ -52,7 +57,8 @@ pub(super) async fn recover_states(
         }
         pacer.add_cost(2 * ROW_COST).await;
     }
-    let mut requester = Requester { node, outcome: Outcome::default() };
+    let mut requester =
+        Requester { node, outcome: Outcome::default(), possibly_invalid_states: BTreeMap::new() };
     for states in committed_states.chunks(COMMITTED_BATCH_SIZE) {
         if let Err(error) = committed::recover_batch(&mut requester, states).await {
             requester.outcome.failure = Some((states[0].0.account, error.to_string()));
@@ -61,7 +67,29 @@ pub(super) async fn recover_states(
     if !uncommitted_states.is_empty() {
         uncommitted::recover_states(&mut requester, uncommitted_states).await;
     }
+    if requester.outcome.resolved_count < states.len() {
+        restoration::restore_shares(&mut requester, &states).await?;
+    }
+    let marked_states =
+        Vec::from_iter(requester.possibly_invalid_states.values().map(|id| (*id, ())));
+    store_in_chunks(node, &marked_states, |_, _, ()| LocalShare::PossiblyInvalid).await?;
     Ok(requester.outcome)
+}
+
+/// Sends `request` to the node of `peer` that holds `partition`.
+pub(super) async fn call_holder(
+    node: &Node,
+    peer: OperatorIndex,
+    partition: Partition,
+    request: &PeerRequest,
+) -> Result<PeerResponse, PeerError> {
+    let cluster = node.get_cluster();
+    let holder = node.get_holder(&cluster, peer, partition);
+    if !node.is_reachable(peer, holder.id) {
+        return Err(NetworkError("it missed the last heartbeat".to_owned()).into());
+    }
+    let request = crate::PeerRequest::Shares(request.clone());
+    node.call_node(peer, holder, &request, BATCH_TIMEOUT).await
 }
 
 /// As [`store_shares`] for any number of shares, leaving the processor, the lock and the store's
@@ -103,13 +131,7 @@ impl Requester<'_> {
         account: &AccountId,
         request: &PeerRequest,
     ) -> Result<PeerResponse, PeerError> {
-        let (node, cluster) = (self.node, self.node.get_cluster());
-        let holder = node.get_holder(&cluster, helper, node.get_partition(account));
-        if !node.is_reachable(helper, holder.id) {
-            return Err(NetworkError("it missed the last heartbeat".to_owned()).into());
-        }
-        let request = crate::PeerRequest::Shares(request.clone());
-        node.call_node(helper, holder, &request, BATCH_TIMEOUT).await
+        call_holder(self.node, helper, self.node.get_partition(account), request).await
     }
 
     /// Returns the terms in `sealed`, which `helper` sent for `state_count` states.
@@ -128,18 +150,21 @@ impl Requester<'_> {
             })
     }
 
+    /// Each share has its [`EncryptedShare::is_verified`].
     pub(super) async fn store_recovered_shares(
         &mut self,
-        shares: &[(StateId, Share)],
+        shares: &[(StateId, (Share, bool))],
     ) -> Result<(), StoreError> {
         let (node, keys) = (self.node, self.node.get_keys());
-        let stored_count = store_in_chunks(node, shares, |account, credential, share| {
-            // The nonce of an opened share would repeat if this one differed from it.
-            let (digest, nonce) =
-                (&credential.credential_digest, node.environment.generate_bytes());
-            LocalShare::Held(EncryptedShare::encrypt(&keys, account, digest, share, &nonce))
-        })
-        .await?;
+        let stored_count =
+            store_in_chunks(node, shares, |account, credential, (share, is_verified)| {
+                // The nonce of an opened share would repeat if this one differed from it.
+                let (digest, nonce) =
+                    (&credential.credential_digest, node.environment.generate_bytes());
+                let share = EncryptedShare::encrypt(&keys, account, digest, share, &nonce);
+                LocalShare::Held(EncryptedShare { is_verified: *is_verified, ..share })
+            })
+            .await?;
         node.shares.recovered_count.fetch_add(stored_count as u64, Ordering::Relaxed);
         self.outcome.resolved_count += stored_count;
         Ok(())
@@ -155,10 +180,11 @@ impl Requester<'_> {
         Ok(())
     }
 
-    /// Counts `account_count` shares that stay missing because helpers lie or their client is at fault.
-    pub(super) fn report_dispute(&mut self, first_account: AccountId, account_count: usize) {
+    /// Counts the shares of `states`, which stay missing because helpers lie or their client is at fault.
+    pub(super) fn report_dispute(&mut self, states: &[StateId]) {
         let reason = "the helpers' shares contradict each other";
-        self.node.shares.dispute_count.fetch_add(account_count as u64, Ordering::Relaxed);
-        self.outcome.failure = Some((first_account, reason.to_owned()));
+        self.node.shares.dispute_count.fetch_add(states.len() as u64, Ordering::Relaxed);
+        self.outcome.failure = states.first().map(|id| (id.account, reason.to_owned()));
+        self.possibly_invalid_states.extend(states.iter().map(|id| (id.account, *id)));
     }
 }

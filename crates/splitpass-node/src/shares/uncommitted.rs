@@ -82,7 +82,7 @@ impl Recovery<'_, '_> {
         match batch.states.split_at(state_count / 2) {
             ([], _) => {
                 self.dispute_count += 1;
-                self.requester.report_dispute(*account, 1);
+                self.requester.report_dispute(&batch.states);
             }
             (first_half, second_half) => {
                 self.lists.extend([second_half, first_half].map(Vec::from))
@@ -104,6 +104,8 @@ impl Recovery<'_, '_> {
                 states.push(*id);
             } else if is_dealing_invalid(holdings.iter().map(|list| list[index])) {
                 invalid_states.push((*id, ()));
+            } else if holdings.iter().any(|list| list[index] == Holding::InvalidShare) {
+                self.requester.possibly_invalid_states.insert(id.account, *id);
             }
         }
         self.lists.extend((!states.is_empty()).then_some(states));
@@ -135,19 +137,19 @@ impl Recovery<'_, '_> {
         let helpers = session.recovery.get_helpers().iter().copied();
         let responses = try_join_all(helpers.map(&fetch_terms)).await?;
 
-        let (mut shares, mut disputed_accounts) = (Vec::with_capacity(state_count), Vec::new());
+        let (mut shares, mut disputed_states) = (Vec::with_capacity(state_count), Vec::new());
         let mut pacer = Pacer::for_bulk_work(requester.node);
         for (index, id) in batch.states.iter().enumerate() {
             let terms = responses.iter().map(|it| &it[index * terms_length..][..terms_length]);
             match session.recovery.combine_terms(&Vec::from_iter(terms)) {
-                Some(share) => shares.push((*id, share)),
-                None => disputed_accounts.push(id.account),
+                Some(share) => shares.push((*id, (share, true))),
+                None => disputed_states.push(*id),
             }
             pacer.add_cost(ROW_COST).await;
         }
-        if let Some(account) = disputed_accounts.first() {
+        if !disputed_states.is_empty() {
             self.dispute_count += 1;
-            self.requester.report_dispute(*account, disputed_accounts.len());
+            self.requester.report_dispute(&disputed_states);
         }
         Ok(self.requester.store_recovered_shares(&shares).await.map_err(Refusal::from)?)
     }

@@ -59,6 +59,7 @@ pub(super) struct State {
     is_moving_data: AtomicBool,
     is_recovering_shares: AtomicBool,
     is_examining_shares: AtomicBool,
+    is_replicating_shares: AtomicBool,
 }
 
 impl State {
@@ -78,6 +79,7 @@ impl State {
             is_moving_data: AtomicBool::new(false),
             is_recovering_shares: AtomicBool::new(false),
             is_examining_shares: AtomicBool::new(false),
+            is_replicating_shares: AtomicBool::new(false),
         })
     }
 }
@@ -169,6 +171,9 @@ async fn run_maintenance(node: Arc<Node>) {
         }
         if node.records.index.has_missing_shares() {
             spawn_exclusive(&node, |state| &state.is_recovering_shares, shares::recover_shares);
+        }
+        if shares::has_retired_keys(&node) {
+            spawn_exclusive(&node, |state| &state.is_replicating_shares, shares::maintain_copies);
         }
         node.environment.sleep(heartbeat::HEARTBEAT_INTERVAL).await;
     }

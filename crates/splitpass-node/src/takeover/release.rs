@@ -41,6 +41,7 @@ pub(super) async fn run_pass(node: Arc<Node>) {
         if matches!(response, Ok(PeerResponse::Probe { .. }))
             && repair::hand_over_records(&node, partition, owner).await.is_ok()
             && shares::hand_over_shares(&node, partition, owner).await.is_ok()
+            && shares::hand_over_copies(&node, partition, owner).await.is_ok()
             && let Err(error) = delete_partition(&node, partition).await
         {
             tracing::warn!(partition = partition.0, %error, "a moved partition was not deleted");

@@ -179,6 +179,11 @@ impl OperatorKeys {
         active_key.or_else(|| self.retired_sealing_keys.get(&key_epoch))
     }
 
+    /// Returns every key that [`Self::get_sealing_key`] returns.
+    pub fn iter_sealing_keys(&self) -> impl Iterator<Item = &SealingKey> {
+        self.epochs.values().map(|keys| &keys.sealing_key).chain(self.retired_sealing_keys.values())
+    }
+
     /// Returns the key that opens the requests of `key_epoch`, until a retirement erases it.
     pub fn get_transport_key(&self, key_epoch: u32) -> Option<&Arc<SealingKey>> {
         self.epochs.get(&key_epoch).map(|keys| &keys.transport_key)

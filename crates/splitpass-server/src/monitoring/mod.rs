@@ -113,6 +113,8 @@ impl Monitored for Server {
 
 impl Server {
     pub(crate) fn is_ready(&self) -> bool {
-        self.node.can_join_quorum() && !self.shutdown.is_draining()
+        self.node.can_join_quorum()
+            && !self.node.is_awaiting_shares()
+            && !self.shutdown.is_draining()
     }
 }

@@ -212,7 +212,7 @@ async fn complete_proposals(session: &mut AdminSession) -> Result<()> {
 }
 
 /// The nodes keep each share under the storage key. One that loses its disk then depends on the other
-/// four operators, so if an account uses a key, all five must have their shares.
+/// four operators, so if an account uses a key, all five must have their shares, and this operator's copies.
 async fn erase_sealing_keys(
     session: &mut AdminSession,
     share_loss: &ShareLossOption,
@@ -230,6 +230,7 @@ async fn erase_sealing_keys(
         let own_operator = session.directory.get_operator();
         let operators = OperatorIndex::ALL.into_iter().filter(|it| is_used || *it == own_operator);
         share_loss.check_operators(&session.directory, operators, "erasing the keys").await?;
+        share_loss.replicate_shares(session).await?;
     }
     session.directory.update_keys(|keys, _| {
         let mut keys = keys.clone();
@@ -241,9 +242,6 @@ async fn erase_sealing_keys(
         println!("Erased the HPKE key of epoch {key_epoch}.");
     }
     super::print_copy_instructions(&session.directory);
-    println!(
-        "Run `splitpass node backup` on each node: the key backup no longer opens older shares."
-    );
     Ok(())
 }
 

@@ -60,8 +60,23 @@ impl ShareLossOption {
     /// Fails unless the operator's nodes have fetched every acknowledged record. They could not open
     /// one that arrives after its key is erased.
     pub(super) async fn catch_up(&self, session: &AdminSession) -> Result<()> {
-        let nodes = session.list_nodes();
-        for response in session.broadcast_request(&nodes, &AdminRequest::CatchUp).await {
+        self.prepare_erasure(session, &AdminRequest::CatchUp, "three operators are ready").await
+    }
+
+    /// Fails unless every other operator holds a copy of each share that only a retired key opens.
+    pub(super) async fn replicate_shares(&self, session: &AdminSession) -> Result<()> {
+        let condition = "all operators are upgraded and ready, and the copying has ended";
+        self.prepare_erasure(session, &AdminRequest::ReplicateShares, condition).await
+    }
+
+    /// Fails unless all the operator's nodes carry out `request`, which they do once `condition` holds.
+    async fn prepare_erasure(
+        &self,
+        session: &AdminSession,
+        request: &AdminRequest,
+        condition: &str,
+    ) -> Result<()> {
+        for response in session.broadcast_request(&session.list_nodes(), request).await {
             match response {
                 Ok(_) => {}
                 Err(error) if self.accept_share_loss == Some(None) => {
@@ -71,7 +86,7 @@ impl ShareLossOption {
                     return Err(error);
                 }
                 Err(error) => bail!(Unavailable(format!(
-                    "erasing the keys could lose shares: {error:#}. Repeat the command when three operators are ready, or add --accept-share-loss"
+                    "erasing the keys could lose shares: {error:#}. Repeat the command when {condition}, or add --accept-share-loss"
                 ))),
             }
         }

@@ -7,6 +7,7 @@ use splitpass_client::{Client, ClientConfig, NativePlatform};
 use splitpass_crypto::Digest;
 use splitpass_node::records::{EncryptedShare, LoginRecord, StateId};
 use splitpass_node::{PeerRequest, shares};
+use splitpass_protocol::cluster::OperatorKeys;
 use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::{Row, Table};
@@ -37,7 +38,7 @@ fn an_operator_that_lacks_shares_says_so_and_prevents_another_replacement() {
             .assert_error("operator 5 may lack its share of any");
     }
     cluster.kill_operator(4);
-    cluster.start_node(5, 1);
+    start_without_shares(&cluster);
 
     let output = check_status(&cluster).assert_error("operator 5 lacks shares");
     assert!(output.stdout.contains("lacks its share of 100% of the accounts"), "{output:?}");
@@ -53,7 +54,7 @@ fn an_operator_that_lacks_shares_says_so_and_prevents_another_replacement() {
     propose_replacement(&cluster, 4, &["--accept-share-loss=3"]).assert_success();
 
     cluster.start_node(4, 1);
-    wait_for_shares(&cluster, 5);
+    cluster.wait_until_ready(5, 1);
     check_status(&cluster).assert_success();
     cluster.login_through("1,2,5", "alice", PASSWORD).assert_result("ok");
 }
@@ -76,14 +77,12 @@ fn three_helpers_recover_shares_with_a_commitment_without_a_command() {
 fn unverified_shares_of_an_earlier_release_are_counted_and_a_replacement_warns_of_them() {
     let cluster = TestCluster::start();
     register_uncommitted_accounts(&cluster);
-    for step in ROTATION_STEPS.into_iter().chain([&["rotate", "erase"][..]]) {
-        administer(&cluster, 5, step);
-    }
+    let old_keys = cluster.open_operator(5).get_keys().clone();
     let [records, logins] = [Table::Records, Table::Logins].map(|it| list_rows(&cluster, 5, it));
+    replace_operator(&cluster, 5);
     cluster.kill_operator(4);
-    cluster.wipe_node(5, 1);
-    cluster.start_node(5, 1);
-    offer_unverified_shares(&cluster, &records, &logins);
+    start_without_shares(&cluster);
+    offer_unverified_shares(&cluster, &old_keys, &records, &logins);
 
     assert!(administer(&cluster, 5, &["status"]).contains("0 shares missing, 3 unverified"));
     let output = propose_replacement(&cluster, 4, &[]).assert_success();
@@ -97,14 +96,14 @@ fn tolerated_missing_shares_pass_the_status_check_and_still_prevent_a_replacemen
     register_uncommitted_accounts(&cluster);
     replace_operator(&cluster, 5);
     cluster.kill_operator(4);
-    let start_node = |count| {
-        cluster.edit_config(5, 1, |config| config.tolerated_missing_shares = Some(count));
-        cluster.start_node(5, 1);
-    };
-    start_node(2);
+    let tolerate_shares =
+        |count| cluster.edit_config(5, 1, |config| config.tolerated_missing_shares = Some(count));
+    tolerate_shares(2);
+    start_without_shares(&cluster);
     check_status(&cluster).assert_error("operator 5 lacks shares");
     cluster.stop_node(5, 1);
-    start_node(3);
+    tolerate_shares(3);
+    cluster.start_node(5, 1);
     check_status(&cluster).assert_success();
     let metrics = cluster.with_node(5, 1, |process| process.fetch_page("/metrics"));
     assert!(metrics.contains("splitpass_missing_shares 3\n"), "{metrics}");
@@ -200,6 +199,35 @@ fn a_key_is_not_erased_before_its_nodes_have_fetched_every_acknowledged_record()
     administer(&cluster, 5, &["rotate", "erase"]);
 }
 
+#[test]
+fn passwords_survive_three_lost_disks_right_after_rotate_erase() {
+    let cluster = TestCluster::start();
+    register_uncommitted_accounts(&cluster);
+    for operator in 1..=3 {
+        ROTATION_STEPS.iter().for_each(|step| _ = administer(&cluster, operator, step));
+    }
+    (1..=3).for_each(|operator| _ = administer(&cluster, operator, &["rotate", "erase"]));
+    (1..=3).for_each(|operator| cluster.wipe_node(operator, 1));
+    (1..=3).for_each(|operator| cluster.spawn_node(operator, 1));
+    for operator in 1..=3 {
+        let accept_loss = || cluster.run_operator(operator, &["accept-data-loss", "--yes"]);
+        wait_until("the node accepts the loss", || accept_loss().code == Some(0));
+    }
+    cluster.start_operators(&[1, 2, 3]);
+    for username in USERNAMES {
+        cluster.login_through("1,2,3", username, PASSWORD).assert_result("ok");
+    }
+}
+
+/// Starts operator 5, which cannot recover its three shares, and checks that it is not ready for that reason.
+fn start_without_shares(cluster: &TestCluster) {
+    cluster.spawn_node(5, 1);
+    wait_until("the node serves all partitions", || {
+        run_command(&mut cluster.build_command(&["status"]), "").stdout.contains("100% of the")
+    });
+    assert!(!cluster.with_node(5, 1, |process| Ok(process.is_ready())));
+}
+
 /// Returns the results of the registrations, once all operators have the records.
 fn register_accounts(cluster: &TestCluster) -> [CommandOutput; 3] {
     let outputs =
@@ -224,18 +252,27 @@ async fn register_uncommitted_accounts(cluster: &TestCluster) {
 
 /// Gives operator 5 the shares in its earlier rows, as one of its nodes that holds them unverified.
 #[tokio::main]
-async fn offer_unverified_shares(cluster: &TestCluster, records: &[Row], logins: &[Row]) {
+async fn offer_unverified_shares(
+    cluster: &TestCluster,
+    old_keys: &OperatorKeys,
+    records: &[Row],
+    logins: &[Row],
+) {
+    let (config, directory) = (cluster.read_config(5, 1), cluster.open_operator(5));
     let build_share = |((key, record), (_, login)): (&Row, &Row)| {
         // A row begins with its format, and the state's version and digest.
         let (_, _, digest) = <(u8, u64, Digest)>::deserialize(&mut &record[..]).unwrap();
         let login: LoginRecord = decode(login).unwrap();
-        let ciphertext = login.account.unwrap().encrypted_share.unwrap();
         let id = StateId { account: AccountId(key[..].try_into().unwrap()), digest };
+        let credential = login.account.unwrap();
+        let share = credential.decrypt_share(old_keys, &id.account).unwrap().to_bytes();
+        let associated_data = [id.account.0, credential.credential_digest.0].concat();
+        let storage_key = directory.get_keys().get_storage_key();
+        let ciphertext = storage_key.encrypt(&associated_data, &*share, &mut rand::rng());
         (id, EncryptedShare { ciphertext, is_verified: false })
     };
     let offered = std::iter::zip(records, logins).map(build_share).collect();
     let request = PeerRequest::Shares(shares::PeerRequest::OfferShares(offered));
-    let (config, directory) = (cluster.read_config(5, 1), cluster.open_operator(5));
     let client = PeerClient::for_local_node(&config, directory.get_cluster()).unwrap();
     let node = directory.get_cluster().get_owner(config.operator, Partition(0));
     let response = client.call(config.operator, node, request.get_class(), encode(&request)).await;

@@ -95,7 +95,8 @@ impl Scenario {
         let key_epoch = simulation.get_cluster().get_operator(operator).get_key_epoch();
         self.spread_change(operator, OperatorChange::RetireKeysBefore(key_epoch)).await;
         for name in self.list_operator_nodes(operator) {
-            if simulation.get_node(name).catch_up().await.is_err() {
+            let node = simulation.get_node(name);
+            if node.catch_up().await.is_err() || node.replicate_shares().await.is_err() {
                 return;
             }
         }

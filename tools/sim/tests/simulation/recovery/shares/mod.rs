@@ -1,8 +1,10 @@
 //! The recovery of shares that an operator's keys no longer open.
 
 mod commitments;
+mod copies;
 mod erasure;
 mod faults;
+mod readiness;
 mod secrecy;
 
 use std::collections::BTreeMap;

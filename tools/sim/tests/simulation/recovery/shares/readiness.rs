@@ -1,0 +1,76 @@
+//! A node that lacks shares is not ready, unless a user's client can be the cause.
+
+use splitpass_crypto::SealedShare;
+
+use super::*;
+
+fn is_awaiting_shares(fixture: &Fixture, operator: u8) -> bool {
+    fixture.get_node(get_name(operator)).is_awaiting_shares()
+}
+
+/// Registers an account without a commitment, whose credential `modify` has changed.
+fn register_modified(
+    fixture: &Fixture,
+    username: &str,
+    modify: impl Fn(&AccountId, &mut Credential),
+) -> Record {
+    let Registration { account, mut value, .. } = fixture.deal_without_commitment(username);
+    modify(&account, get_credential(&mut value));
+    let record = fixture.certify(&Record::new(account), Some(&value));
+    fixture.offer_records(std::slice::from_ref(&record));
+    record
+}
+
+#[test]
+fn node_awaits_its_shares_beside_a_stopped_operator_and_then_recovers_them() {
+    let fixture = Fixture::with_commitments(0, 5, Commitments::None);
+    fixture.crash(get_name(4));
+    fixture.replace_and_wait(5);
+    assert!(is_awaiting_shares(&fixture, 5));
+    fixture.get_node(get_name(5)).tolerate_missing_shares(5);
+    assert!(!is_awaiting_shares(&fixture, 5));
+    fixture.restart(get_name(5));
+    fixture.block_on(fixture.wait_until_ready());
+    assert!(is_awaiting_shares(&fixture, 5));
+    fixture.start(get_name(4));
+    fixture.wait_for_recovery();
+    assert!(!is_awaiting_shares(&fixture, 5));
+}
+
+#[test]
+fn badly_dealt_credentials_keep_no_replaced_operator_from_being_ready() {
+    let fixture = Fixture::with_partitions(0, 5, 1);
+    let record = register_modified(&fixture, "inconsistent", |account, credential| {
+        let shares = [(); 5].map(|()| Share::from_bytes(&[1; Share::LENGTH]).expect("it is valid"));
+        fixture.reseal_shares(account, credential, &shares, &[2]);
+    });
+    register_modified(&fixture, "invalid", |_, it| it.sealed_shares[1] = SealedShare([1; _]));
+    fixture.replace_and_wait(5);
+    assert!(fixture.count_missing_shares(5) == 2 && !is_awaiting_shares(&fixture, 5));
+
+    // Operator 5 cannot help with either account.
+    fixture.replace_and_wait(4);
+    assert!(fixture.count_missing_shares(4) == 2 && !is_awaiting_shares(&fixture, 4));
+
+    block_recoveries(&fixture);
+    fixture.offer_records(&[fixture.certify(&record, None)]);
+    fixture.restart(get_name(5));
+    fixture.block_on(fixture.wait_until_ready());
+    assert!(fixture.count_missing_shares(5) == 2 && !is_awaiting_shares(&fixture, 5));
+}
+
+#[test]
+fn credential_that_is_sealed_to_erased_keys_ends_no_readiness() {
+    let fixture = Fixture::new(0, 0);
+    fixture.rotate_and_erase_keys();
+    register_modified(&fixture, "mallory", |account, credential| {
+        credential.header.key_epochs[3..].fill(0);
+        let shares = [(); 5].map(|()| Share::from_bytes(&[1; Share::LENGTH]).expect("it is valid"));
+        fixture.reseal_shares(account, credential, &shares, &[1, 2, 3]);
+    });
+    for _ in 0..60 {
+        assert!((4..=5).all(|it| fixture.count_missing_shares(it) == 1));
+        assert!((1..=5).all(|it| !is_awaiting_shares(&fixture, it)));
+        fixture.advance_time(SECOND);
+    }
+}
