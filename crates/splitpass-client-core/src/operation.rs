@@ -51,6 +51,8 @@ pub(super) struct Operation {
     /// The three operators whose answers last opened the envelope. A write that logs in again tries
     /// them first, because each other subset costs an Argon2id run.
     pub opening_subset: Option<OperatorSet>,
+    /// Whether four operators' evaluations have rejected the password while a fifth was silent.
+    pub has_four_rejections: bool,
     pub channels: Arc<Mutex<Channels>>,
     /// The device's token from its last login.
     pub priority_token: Option<PriorityToken>,
@@ -86,6 +88,7 @@ impl Operation {
             epochs: None,
             sync: false,
             opening_subset: None,
+            has_four_rejections: false,
             commit_extension: Duration::ZERO,
             extension_count: 0,
             epoch_selector: EpochSelector::default(),

@@ -519,9 +519,10 @@ async fn authorize_by_login(
 ) -> Result<Certified<Authorization>, ClientError> {
     let proof =
         match prove_password(operation, handshake, Purpose::Write(intent), device, ticket).await {
-            // A rejection at the deadline rests on three evaluations, of which one may be a lie.
+            // A rejection at the deadline may rest on three evaluations, of which one may be a lie.
             Err(ClientError::InvalidCredentials)
                 if inheritance.is_some_and(Inheritance::has_proof)
+                    && !operation.has_four_rejections
                     && operation.get_monotonic_time() >= operation.deadline =>
             {
                 let detail = "too few answered after they had accepted the password";

@@ -259,6 +259,12 @@ impl Node {
             Request::GetShareStatus => {
                 Ok(Response::ShareStatus { missing_percent: self.get_missing_percent() })
             }
+            Request::GetSilentOperators(account) => {
+                let partition = self.get_partition(&account);
+                Ok(Response::SilentOperators(
+                    OperatorIndex::ALL.map(|it| self.is_silent(it, partition)),
+                ))
+            }
             Request::GetStatus => Ok(Response::Status {
                 is_ready: self.can_join_quorum(),
                 version: env!("CARGO_PKG_VERSION").to_owned(),

@@ -81,6 +81,8 @@ pub enum Request {
         /// A `reset` ticket, whose holder has signed [`crate::context::build_revocation_input`].
         proof: TicketProof,
     },
+    /// Answered by [`Response::SilentOperators`]. Releases before format version 6 refuse it as invalid.
+    GetSilentOperators(AccountId),
 }
 
 /// A proof that an attempt has opened the envelope, which needs no handshake to verify.
@@ -269,6 +271,8 @@ pub enum Response {
         /// The ownership epochs that the operator has recorded.
         epochs: Epochs,
     },
+    /// For each operator, whether its nodes for the account have answered no heartbeat for 10 s.
+    SilentOperators([bool; OPERATOR_COUNT]),
 }
 
 /// The answer to a [`StartRequest`].
@@ -428,6 +432,7 @@ impl Request {
             Self::Release { account, .. }
             | Self::ProveAttempts { account, .. }
             | Self::RevokeTickets { account, .. } => Some(*account),
+            Self::GetSilentOperators(account) => Some(*account),
             Self::Confirm(certified) => Some(certified.statement.get_account()),
             Self::Authorize(request) => Some(request.account),
             Self::Write(request) => Some(request.authorization.statement.instance.account),

@@ -6,6 +6,7 @@
 mod cleanup;
 mod decision;
 mod handshake;
+mod outage;
 mod pending_proofs;
 mod state;
 
@@ -253,6 +254,13 @@ impl Login {
                 }
                 Action::ProcessEvaluations => self.process_evaluations().await?,
                 Action::Repeat(operators) => self.send_start(operators, None),
+                Action::FetchOutages(members) => {
+                    self.exchange.operation.has_four_rejections = true;
+                    self.state.awaited_operator = (self.state.contacted - members).iter().next();
+                    let outages = outage::fetch_outages(self.exchange.operation.clone(), members);
+                    self.state.outages =
+                        Some(self.exchange.run_concurrently(Box::pin(outages)).await);
+                }
                 Action::BackOff { release, key_change } => self.back_off(release, key_change)?,
                 Action::Retry(retry) => self.retry(retry),
                 Action::Wait(time) => match self.wait_for_event(time, &mut cancellation).await {
@@ -554,6 +562,7 @@ impl Login {
             }
             SearchResult::Rejected { is_consistent } => {
                 let previous = self.state.rejection;
+                let deadline = previous.map_or(self.exchange.operation.deadline, |it| it.deadline);
                 let was_consistent = previous.is_none_or(|it| it.is_consistent);
                 let is_timeout_short =
                     self.exchange.operation.client.config.timeout < MIN_TIME_AFTER_SEARCH;
@@ -570,6 +579,7 @@ impl Login {
                     is_consistent: was_consistent && is_consistent,
                     first_start_time: previous.map_or(start_time, |it| it.first_start_time),
                     end_time: self.exchange.get_time(),
+                    deadline,
                 });
             }
         }

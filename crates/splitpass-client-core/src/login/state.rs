@@ -24,6 +24,10 @@ pub(super) struct State {
     pub owner_keys: Vec<PublicSigningKey>,
     /// Whether a rejection waits for silent operators until the timeout.
     pub requires_all_answers: bool,
+    /// The operators that all members of a rejection report as silent, once they were asked.
+    pub outages: Option<OperatorSet>,
+    /// The only operator that a rejection by the four others has awaited beyond its silence timeout.
+    pub awaited_operator: Option<OperatorIndex>,
     /// Whether an evaluation has arrived since the last search.
     pub has_new_evaluation: bool,
     /// Whether operators have reported different version tags under one context.
@@ -126,6 +130,8 @@ pub(super) struct Rejection {
     /// When the login's first such search began, and when this one ended.
     pub first_start_time: Duration,
     pub end_time: Duration,
+    /// The operation's deadline before the first such search extended it.
+    pub deadline: Duration,
 }
 
 impl State {
@@ -138,6 +144,8 @@ impl State {
             is_timestamp_fresh: true,
             owner_keys: Vec::new(),
             requires_all_answers: false,
+            outages: None,
+            awaited_operator: None,
             has_new_evaluation: false,
             has_disagreement: false,
             full_limit_time: None,

@@ -25,6 +25,8 @@ use crate::{Node, repair};
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// Also the longest that an unreachable peer delays a starting node.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A client's default timeout. A login would have waited for a shorter silence to end.
+const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(10);
 
 /// Three rounds beside a silent peer: one that is in progress, one to sign and one to deliver.
 const POSITION_TIMEOUT: Duration = Duration::from_secs(8);
@@ -91,6 +93,21 @@ impl Node {
             self.environment.sleep(HEARTBEAT_INTERVAL / 10).await;
         }
         count_holders() >= THRESHOLD
+    }
+
+    /// Returns whether neither the owner nor the holder of `partition` at `operator` has answered a
+    /// heartbeat for [`MIN_OUTAGE_DURATION`].
+    pub(crate) fn is_silent(&self, operator: OperatorIndex, partition: Partition) -> bool {
+        let (cluster, now) = (self.get_cluster(), self.environment.get_monotonic_time());
+        let addresses = [
+            cluster.get_owner(operator, partition),
+            self.get_holder(&cluster, operator, partition),
+        ];
+        let by_node = self.ownership.links.by_node.lock();
+        addresses.iter().all(|address| {
+            let link = by_node.get(&(operator, address.id)).filter(|link| !link.is_reachable);
+            link.and_then(|it| it.contact_time).is_some_and(|it| it + MIN_OUTAGE_DURATION <= now)
+        })
     }
 
     /// Returns false if node `id` of `operator` failed to answer this node's last heartbeat.

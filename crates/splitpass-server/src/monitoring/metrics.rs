@@ -142,7 +142,9 @@ impl From<&Request> for RequestKind {
             Request::Write(_) => Self::Write,
             Request::CheckSession(_) => Self::CheckSession,
             Request::GetCluster | Request::GetApplicationKey(_) => Self::GetCluster,
-            Request::GetStatus | Request::GetShareStatus => Self::GetStatus,
+            Request::GetStatus | Request::GetShareStatus | Request::GetSilentOperators(_) => {
+                Self::GetStatus
+            }
         }
     }
 }

@@ -59,6 +59,8 @@ fn message_fixtures_are_unchanged() {
     check_encoding::<Reply>("version-6/reply");
     check_encoding::<takeover::PeerRequest>("version-6/peer-request-takeover");
     check_encoding::<takeover::PeerResponse>("version-6/peer-response-takeover");
+    check_encoding::<login::PeerRequest>("version-6/peer-request-login");
+    check_encoding::<login::PeerResponse>("version-6/peer-response-login");
     check_encoding::<WriteBatch>("version-1/log-batch");
 }
 

@@ -31,6 +31,8 @@ pub(super) enum Action {
     ProcessEvaluations,
     /// Repeats the start to these silent operators, without a backoff.
     Repeat(OperatorSet),
+    /// Asks these operators which others are out of service.
+    FetchOutages(OperatorSet),
     /// Releases these reservations for the duration of the backoff.
     BackOff {
         release: OperatorSet,
@@ -105,6 +107,12 @@ pub(super) fn is_limit_full(state: &State) -> bool {
 }
 
 fn select_timeout_verdict(state: &State, now: Duration) -> Verdict {
+    // A retry for the awaited operator may have begun a new context, whose search is incomplete.
+    if state.rejection.is_some()
+        && state.awaited_operator.is_some_and(|it| state.get_operator(it).reply.is_none())
+    {
+        return Verdict::InvalidCredentials;
+    }
     if let Some(verdict) = state.rejection.and_then(|it| rejection::select_verdict(state, it, now))
     {
         return verdict;

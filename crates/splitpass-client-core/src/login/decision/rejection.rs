@@ -47,12 +47,15 @@ pub(super) fn select_action(state: &State, rejection: Rejection, now: Duration) 
             Availability::Throttling => {}
             Availability::Expected => return None,
             _ if is_awaited_until_timeout(state, operator, rejection) => return None,
-            // Any three evaluations are consistent, so a single liar among them goes unnoticed.
-            Availability::Excluded
-                if rejection.members.count() == THRESHOLD && is_silent(operator) =>
-            {
-                return None;
-            }
+            Availability::Excluded if is_silent(operator) => match state.outages {
+                // Any three evaluations are consistent, so a single liar among them goes unnoticed.
+                _ if rejection.members.count() == THRESHOLD => return None,
+                _ if now >= rejection.deadline => {}
+                // Four include two honest members, which tell an outage from a slow reply.
+                None => return Some(Action::FetchOutages(rejection.members)),
+                Some(outages) if outages.contains(index) => {}
+                Some(_) => return Some(Action::Wait(rejection.deadline)),
+            },
             Availability::Excluded => {}
             Availability::Silent(end_time) => end_times.push((index, end_time)),
         }

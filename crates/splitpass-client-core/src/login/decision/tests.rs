@@ -83,6 +83,7 @@ fn build_state(scripts: [Script; 5], owner_key_count: u8) -> State {
 }
 
 /// Returns the state after operators 1 to 3, and `others` that evaluate, rejected the password at time 0.
+/// They have reported an outage of operators 4 and 5.
 fn build_rejected(others: [Script; 2], owner_key_count: u8) -> State {
     let mut state =
         build_state([EVALUATES, EVALUATES, EVALUATES, others[0], others[1]], owner_key_count);
@@ -96,9 +97,11 @@ fn build_rejected(others: [Script; 2], owner_key_count: u8) -> State {
         is_consistent: true,
         first_start_time,
         end_time,
+        deadline: Duration::from_secs(10),
     };
     state.has_new_evaluation = false;
-    State { rejection: Some(rejection), ..state }
+    let outages = Some(build_set(&[4, 5]));
+    State { rejection: Some(rejection), outages, ..state }
 }
 
 fn select_at(state: &State, time_ms: u64) -> Action {
@@ -186,6 +189,20 @@ fn rejection_waits_equally_for_a_silent_fifth_operator_and_unreachable_ones() {
         let state = build_rejected(others, 0);
         assert_eq!(select_at(&state, 1749), wait_until(1750), "{others:?}");
         assert_eq!(select_at(&state, 1750), INVALID, "{others:?}");
+    }
+}
+
+#[test]
+fn rejection_by_four_operators_waits_for_a_silent_fifth_unless_they_report_its_outage() {
+    for (fifth, outages, expected) in [
+        (Silent, None, Action::FetchOutages(build_set(&[1, 2, 3, 4]))),
+        (Silent, Some(build_set(&[4])), wait_until(10_000)),
+        (Silent, Some(build_set(&[5])), INVALID),
+        (Unreachable, None, INVALID),
+    ] {
+        let state = State { outages, ..build_rejected([EVALUATES, fifth], 0) };
+        assert_eq!(select_at(&state, 1750), expected, "{fifth:?}, {outages:?}");
+        assert_eq!(select_at(&state, 10_000), INVALID, "{fifth:?}, {outages:?}");
     }
 }
 

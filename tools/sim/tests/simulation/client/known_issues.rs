@@ -77,3 +77,17 @@ fn username_with_a_final_sigma_before_a_full_stop_equals_its_upper_case() {
         "a username and its upper case are two accounts"
     );
 }
+
+#[test]
+#[should_panic(expected = "two liars make a login outlast its timeout")]
+fn login_beside_two_liars_ends_within_its_timeout() {
+    let fixture = Fixture::new(7);
+    let client = liars::create_slow_client(&fixture, TIMEOUT);
+    Coalition::new(&fixture, &OperatorIndex::ALL[..2], Behavior::WrongEvaluation).install();
+    fixture.pause(get_name(5));
+    let resume = fixture.sleep(TIMEOUT - SECOND).map(|()| fixture.resume(get_name(5)));
+    let request = SessionRequest::default();
+    let login = client.login(USERNAME, PASSWORD, &request, Default::default());
+    let (_, duration) = fixture.measure(futures::future::join(login, resume));
+    assert!(duration <= TIMEOUT, "two liars make a login outlast its timeout");
+}

@@ -29,7 +29,7 @@ impl PlatformHooks for SlowStretch {
     }
 }
 
-fn create_slow_client(fixture: &Fixture, timeout: Duration) -> Client {
+pub(super) fn create_slow_client(fixture: &Fixture, timeout: Duration) -> Client {
     create_client_with_stretch(fixture, timeout, STRETCH_DURATION)
 }
 

@@ -1,5 +1,6 @@
 //! Logins with slow, stale, lying and absent operators.
 
+mod outages;
 mod token_lifetime;
 mod unfinished;
 
@@ -92,7 +93,8 @@ fn wrong_password_is_reported_after_five_answers_or_1750_ms_after_the_third() {
     };
     assert!((20..40).contains(&measure_failure()));
     fixture.pause(get_name(1));
-    assert!((1770..1790).contains(&measure_failure()));
+    fixture.advance_time(outages::OUTAGE_DURATION);
+    assert!((1770..1790).contains(&(measure_failure() - ROUND_TRIP.as_millis())));
     assert_eq!(measure_failure(), TIMEOUT.as_millis(), "the previous login had four answers");
 }
 
@@ -154,6 +156,8 @@ fn second_wrong_password_with_silent_operators_waits_until_the_timeout() {
     let quick = 7 * SECOND / 4..=2 * SECOND - Duration::from_micros(1);
     for (first_silent_operator, first_durations) in [(5, quick), (4, TIMEOUT..=TIMEOUT)] {
         let (fixture, mut device) = (Fixture::new(28), DeviceState::default());
+        (first_silent_operator..=5).for_each(|operator| fixture.pause(get_name(operator)));
+        fixture.advance_time(outages::OUTAGE_DURATION);
         fixture.network.set_interceptor(move |network, call| {
             match call.source == Host::Client
                 && call.destination.operator.get() >= first_silent_operator

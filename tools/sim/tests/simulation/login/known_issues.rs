@@ -134,10 +134,10 @@ fn malicious_source_does_not_throttle_the_owner_at_a_rebuilt_node() {
 
 #[test]
 #[should_panic(expected = "the correct password is reported as wrong")]
-fn two_liars_and_a_slow_operator_do_not_reject_the_correct_password() {
+fn two_liars_and_a_stopped_operator_do_not_reject_the_correct_password() {
     let fixture = Fixture::new(9);
     Coalition::new(&fixture.simulation, &ALL[..2], Behavior::ForeignEnvelope).install();
-    fixture.simulation.network.set_client_delay(ALL[4], 2 * SECOND);
+    fixture.simulation.crash(ALL[4].into());
     let error = fixture.block_on(fixture.login(PASSWORD)).err();
     assert_ne!(
         error,

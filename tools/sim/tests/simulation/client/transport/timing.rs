@@ -116,7 +116,8 @@ fn short_timeout_does_not_turn_a_wrong_password_into_unavailable() {
         let client = fixture.configure_client(|config| config.timeout = timeout_ms * MILLISECOND);
         let (result, duration) = fixture.log_in_with(&client, "wrong", None);
         assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials, "{timeout_ms} ms");
-        assert!(duration < 2 * SECOND, "{timeout_ms} ms: {duration:?}");
+        let max_duration = (timeout_ms * MILLISECOND).max(2 * SECOND - MILLISECOND);
+        assert!(duration <= max_duration, "{timeout_ms} ms: {duration:?}");
     }
 }
 
