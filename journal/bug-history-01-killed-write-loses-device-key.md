@@ -28,5 +28,10 @@ applications' own storages have none. So a write also puts its key into an item 
 That costs each write three more saves in sequence, beside the others, and leaves an item of one byte for good. A throttled login reads up to ten
 items and searches for the last. `killed_write_keeps_its_device_key_beside_outdated_saves_of_both_copies` failed before it.
 
-**What remains.** A login tries ten keys, which take half of its timeout. A write that commits after nine later undecided ones on the same device
-loses its key, until the device's next login while the account is not throttled. `known_issue_key_outlasts_ten_later_undecided_writes` is expected to fail.
+**More than ten keys.** The set and the log both dropped their oldest key, so a write that committed after nine later undecided ones lost its key. Now the set has no
+limit, and a log entry takes over the keys of the one that it replaces. A login tries the newest ten, the recovery code and a ticket as before. If operators throttle
+all those, it tries each older key in one round trip, from a random start (`login/older_keys.rs`). A login that runs out of time reports `throttled`, and the next tries other keys.
+
+That costs 40 bytes per undecided write until the next login, and one more load per write. `key_outlasts_any_number_of_later_undecided_writes`,
+`log_alone_keeps_a_key_through_later_undecided_writes` and `many_wrong_keys_neither_hide_the_throttling_nor_displace_the_recovery_code` failed before.
+Reusing an undecided write's key was rejected on paper: whoever had copied or planted that key would have the new password's.

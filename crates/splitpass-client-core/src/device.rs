@@ -111,9 +111,9 @@ impl<'a> Device<'a> {
         if previous.is_none_or(|it| it.0 != version || it.1.expose_seed() != key.expose_seed()) {
             let store = self.store.as_ref().map(|store| (store.items.clone(), store.name));
             let Some((items, name)) = store else { return };
-            log_failure(
-                join(self.save(), key_log::append_key(&items, &name, version, key)).await.1,
-            );
+            let known_keys = self.own_state.versioned_keys.clone();
+            let appending = key_log::append_key(&items, &name, version, key, &known_keys);
+            log_failure(join(self.save(), appending).await.1);
         }
     }
 
@@ -122,7 +122,8 @@ impl<'a> Device<'a> {
         let Some(DeviceStore { items, name, .. }) = &self.store else { return false };
         let Some(keys) = log_failure(key_log::load_keys(items, name).await) else { return false };
         let known_count = self.own_state.list_keys().len();
-        self.own_state.versioned_keys.merge_recent(keys);
+        let keys = self.own_state.versioned_keys.select_recent(keys);
+        self.own_state.versioned_keys.merge(&keys);
         self.own_state.list_keys().len() > known_count
     }
 
@@ -212,7 +213,9 @@ async fn load_state(items: &Items, name: &Digest) -> Option<DeviceState> {
 impl DeviceState {
     /// Returns the bytes to save. They are secret, but give no test of the password.
     pub fn encode(&self) -> Zeroizing<Vec<u8>> {
-        let mut bytes = Zeroizing::new(Vec::with_capacity(1024));
+        // A reallocation would leave a copy of the keys.
+        let capacity = 1024 + 40 * self.versioned_keys.count_keys();
+        let mut bytes = Zeroizing::new(Vec::with_capacity(capacity));
         let fields = (&*self.get_stored_keys(), &self.priority_token);
         match &self.versioned_keys {
             keys if keys.is_empty() => borsh::to_writer(&mut *bytes, &(FORMAT_VERSION, fields)),

@@ -17,8 +17,6 @@ use zeroize::Zeroize;
 use super::StorageError;
 use super::items::Items;
 
-/// A throttled login can try this many keys within half of the default timeout.
-pub(super) const MAX_KEY_COUNT: usize = 10;
 const COPY_EXTENSIONS: [&str; 2] = ["keys0", "keys1"];
 /// Two operations can undo each other's changes to an obsolete key.
 const MAX_SAVE_COUNT: usize = 8;
@@ -48,6 +46,10 @@ impl DeviceKeys {
         self.0.iter().map(|entry| SigningKey::from_seed(&entry.seed)).collect()
     }
 
+    pub(super) fn count_keys(&self) -> usize {
+        self.0.len()
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -57,9 +59,6 @@ impl DeviceKeys {
             entry.version = entry.version.max(version);
             return;
         }
-        if self.0.len() >= MAX_KEY_COUNT {
-            self.0.remove(0);
-        }
         self.0.push(Entry { version, seed: *seed });
     }
 
@@ -67,11 +66,11 @@ impl DeviceKeys {
         other.0.iter().for_each(|entry| self.insert(entry.version, &entry.seed));
     }
 
-    /// As [`Self::merge`], without the keys that are older than every key here, and so obsolete.
-    pub(super) fn merge_recent(&mut self, mut other: Self) {
+    /// Returns `other` without the keys that are older than every key here, and so obsolete.
+    pub(super) fn select_recent(&self, mut other: Self) -> Self {
         let min_version = self.0.iter().map(|entry| entry.version).min();
         other.0.retain(|entry| Some(entry.version) >= min_version);
-        self.merge(&other);
+        other
     }
 
     /// Removes the keys of `version` and earlier ones, except `kept_key`.

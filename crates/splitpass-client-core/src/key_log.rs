@@ -9,24 +9,28 @@
 //! |---|---|
 //! | `SLOT_ID.claim` | The public key of the last write that tried the slot, until one has won it |
 //! | `SLOT_ID.used` | Nothing. Every earlier slot has this item too, so it is never removed. |
-//! | `SLOT_ID.entry` | The [`DeviceKeys`] with the winner's key, while the slot is among the last ten |
+//! | `SLOT_ID.entry` | The [`DeviceKeys`] with the winner's key. The slot ten later takes over those that are not obsolete. |
 
 use futures::future::join;
 use splitpass_crypto::{Digest, SigningKey, compute_digest};
 
 use super::StorageError;
-use super::device_keys::{DeviceKeys, MAX_KEY_COUNT};
+use super::device_keys::DeviceKeys;
 use super::items::Items;
 
 /// Concurrent writes can all lose a slot.
 const MAX_TRY_COUNT: u64 = 16;
+/// The last slots, which have an item `.entry`.
+const ENTRY_COUNT: u64 = 10;
 
-/// Saves the `key` of a write that is authorized for `version` of the account `name`.
+/// Saves the `key` of a write that is authorized for `version` of the account `name`, whose
+/// `known_keys` tell which earlier keys are obsolete.
 pub(super) async fn append_key(
     items: &Items,
     name: &Digest,
     version: u64,
     key: &SigningKey,
+    known_keys: &DeviceKeys,
 ) -> Result<(), StorageError> {
     let (start, claim) = (count_slots(items, name).await?, key.get_public_key());
     for index in start..start + MAX_TRY_COUNT {
@@ -37,9 +41,10 @@ pub(super) async fn append_key(
         }
         items.save(&slot_id, "used", &()).await?;
         if items.load(&slot_id, "claim").await? == Some(claim) {
-            let mut keys = DeviceKeys::default();
+            let unread_id = derive_slot_id(name, index.wrapping_sub(ENTRY_COUNT));
+            let unread_keys = items.load(&unread_id, "entry").await?.unwrap_or_default();
+            let mut keys = known_keys.select_recent(unread_keys);
             keys.insert(version, key.expose_seed());
-            let unread_id = derive_slot_id(name, index.wrapping_sub(MAX_KEY_COUNT as u64));
             let removals = join(items.remove(&slot_id, "claim"), items.remove(&unread_id, "entry"));
             return join(items.save(&slot_id, "entry", &keys), removals).await.0;
         }
@@ -50,7 +55,7 @@ pub(super) async fn append_key(
 /// Returns the keys in the last slots of the account `name`.
 pub(super) async fn load_keys(items: &Items, name: &Digest) -> Result<DeviceKeys, StorageError> {
     let (mut keys, end) = (DeviceKeys::default(), count_slots(items, name).await?);
-    for index in end.saturating_sub(MAX_KEY_COUNT as u64)..end {
+    for index in end.saturating_sub(ENTRY_COUNT)..end {
         keys.merge(&items.load(&derive_slot_id(name, index), "entry").await?.unwrap_or_default());
     }
     Ok(keys)

@@ -6,6 +6,7 @@
 mod cleanup;
 mod decision;
 mod handshake;
+mod older_keys;
 mod outage;
 mod pending_proofs;
 mod state;
@@ -37,6 +38,7 @@ use splitpass_protocol::{AttemptId, OPERATOR_COUNT, OperatorIndex, THRESHOLD, Ti
 use self::decision::{Action, KeyChange, Retry, Verdict, is_limit_full, select_action};
 use self::handshake::{Candidate, ElementOrigin, MIN_TIME_AFTER_SEARCH, SearchResult};
 pub(super) use self::handshake::{Handshake, UndecidedAttempt};
+use self::older_keys::{split_keys, try_older_keys};
 pub(super) use self::pending_proofs::ProofCache;
 use self::pending_proofs::deliver_proofs;
 use self::state::{Context, Phase, Rejection, Reply, Stage, State};
@@ -114,7 +116,7 @@ pub(super) async fn prove_password(
 ) -> Result<Proof, ClientError> {
     operation.priority_token.clone_from(&device.get_state().priority_token);
     deliver_proofs(operation).await;
-    let outcome = loop {
+    let mut outcome = loop {
         let state = device.get_state();
         let login = Login::new(operation.clone(), &handshake, purpose.clone(), state, ticket);
         let outcome = login.run_to_completion().await;
@@ -129,6 +131,10 @@ pub(super) async fn prove_password(
         operation.channels = Arc::default();
     };
     let state = device.get_state();
+    if matches!(outcome.result, Err(ClientError::Throttled { .. })) {
+        let retry = try_older_keys(operation, &handshake, &purpose, state, ticket);
+        outcome = Box::pin(retry).await.unwrap_or(outcome);
+    }
     match &outcome.result {
         Ok(proof) => {
             operation.save_clock_correction();
@@ -178,7 +184,7 @@ impl Login {
         if let Some(code) = &device.recovery_code {
             owner_keys.push((code.derive_key(&operation.account), OwnerKeyKind::Recovery));
         }
-        owner_keys.extend(device.list_keys().into_iter().map(|key| (key, OwnerKeyKind::Device)));
+        owner_keys.extend(split_keys(device).1.into_iter().map(|key| (key, OwnerKeyKind::Device)));
         let public_keys: Vec<_> = owner_keys.iter().map(|(key, _)| key.get_public_key()).collect();
         let undecided = (handshake.blind_seed.as_ref())
             .and_then(|_| operation.client.shared.undecided_attempt.lock().take())

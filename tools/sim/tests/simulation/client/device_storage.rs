@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use futures::future::{Either, join, join_all, select};
 use rand::RngExt;
 use splitpass_client_core::{
-    ErrorSubcode, PlatformFuture, Storage, StorageError, WriteOptions, WriteReceipt,
+    ErrorSubcode, LoginOptions, PlatformFuture, Storage, StorageError, WriteOptions, WriteReceipt,
 };
 use splitpass_node::{PeerRequest, paxos};
 use splitpass_sim::Scheduler;
@@ -163,19 +163,58 @@ fn change_that_is_submitted_twice_keeps_the_committed_key() {
 
 #[test]
 fn throttled_login_finds_the_first_of_many_candidate_keys() {
-    assert_eq!(log_in_after_undecided_resets(9), Ok(2));
+    assert_eq!(log_in_after_undecided_resets(9, |_| {}), Ok(2));
 }
 
 #[test]
-#[should_panic(expected = "the key of the committed write is lost")]
-fn known_issue_key_outlasts_ten_later_undecided_writes() {
-    assert_eq!(log_in_after_undecided_resets(11), Ok(2), "the key of the committed write is lost");
+fn key_outlasts_any_number_of_later_undecided_writes() {
+    for reset_count in [11, 25] {
+        assert_eq!(log_in_after_undecided_resets(reset_count, |_| {}), Ok(2), "{reset_count}");
+    }
 }
 
-/// Returns the version at which the device logs in to the throttled account.
-fn log_in_after_undecided_resets(reset_count: usize) -> Result<u64, ClientError> {
-    let fixture = Fixture::new(7);
-    let owner = create_device(&fixture);
+#[test]
+fn log_alone_keeps_a_key_through_later_undecided_writes() {
+    let remove_copies = |storage: &MemoryStorage| {
+        storage.items.lock().retain(|key, _| !key.ends_with(".device") && !key.contains(".keys"));
+    };
+    assert_eq!(log_in_after_undecided_resets(25, remove_copies), Ok(2));
+}
+
+/// Returns a caller's own state with `count` keys that the account never had.
+fn build_state_with_wrong_keys(count: u8) -> DeviceState {
+    let keys: Vec<_> = (0..count).map(|byte| (1_u64, [byte; 32])).collect();
+    let mut bytes = encode(&([0_u8; 4], keys));
+    bytes[0] = 3;
+    DeviceState::decode(&bytes).unwrap()
+}
+
+#[test]
+fn many_wrong_keys_neither_hide_the_throttling_nor_displace_the_recovery_code() {
+    let fixture = Fixture::new(8);
+    let code = fixture.block_on(fixture.client.register("bob", PASSWORD, Default::default()));
+    let request = SessionRequest::default();
+    let log_in = |password, device: Option<&mut DeviceState>| {
+        let options = LoginOptions { device, ..Default::default() };
+        fixture.block_on(fixture.client.login("bob", password, &request, options)).map(drop)
+    };
+    while log_in("wrong", None) == Err(ClientError::InvalidCredentials) {}
+    let mut device = build_state_with_wrong_keys(250);
+    let result = log_in(PASSWORD, Some(&mut device));
+    assert!(matches!(result, Err(ClientError::Throttled { .. })), "{result:?}");
+    device.recovery_code = code.unwrap().recovery_code;
+    assert_eq!(log_in(PASSWORD, Some(&mut device)), Ok(()));
+    assert_eq!(device.versioned_keys, Default::default());
+}
+
+/// Returns the version at which the device logs in to the throttled account. `edit_storage` runs
+/// after the first reset.
+fn log_in_after_undecided_resets(
+    reset_count: usize,
+    edit_storage: impl Fn(&MemoryStorage),
+) -> Result<u64, ClientError> {
+    let (fixture, storage) = (Fixture::new(7), Arc::new(MemoryStorage::default()));
+    let owner = fixture.create_client().with_storage(Some(storage.clone()));
     let code = fixture.block_on(fixture.client.register("bob", PASSWORD, Default::default()));
     let code = code.unwrap().recovery_code.unwrap();
     // Each reset is killed once it is sent. The first one arrives after all the others.
@@ -185,6 +224,9 @@ fn log_in_after_undecided_resets(reset_count: usize) -> Result<u64, ClientError>
         let reset = owner.reset("bob", &code, NEW_PASSWORD, Default::default()).boxed();
         let is_sent = || !fixture.list_receivers(is_write).is_empty();
         drop(fixture.block_on(select(reset, pin!(fixture.wait_until(SECOND, is_sent)))));
+        if index == 0 {
+            edit_storage(&storage);
+        }
     }
     fixture.advance_time(TIMEOUT);
     let request = SessionRequest::default();
