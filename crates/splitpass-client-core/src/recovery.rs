@@ -197,6 +197,13 @@ impl Client {
             client_key: ExchangeKey::generate(&mut PlatformRng(platform)).get_public_key(),
         };
         let proof = match prove_password(operation, handshake, purpose, device, None).await {
+            // Only the keys that the login had time for were throttled.
+            Err(ClientError::Throttled { .. })
+                if operation.get_monotonic_time() >= operation.deadline =>
+            {
+                let detail = "the login that looks for this request's earlier copy timed out";
+                return Err(ClientError::Unavailable(detail.to_owned()));
+            }
             // The device has the key of each write that it has sent, which would have admitted it.
             Err(ClientError::InvalidCredentials | ClientError::Throttled { .. }) => {
                 return Ok(None);

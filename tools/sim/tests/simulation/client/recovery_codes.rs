@@ -1,5 +1,7 @@
 //! A registration or reset commits only if its device can still give the user the recovery code.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use futures::future::{join, select};
 use splitpass_client_core::{
     InputError, PlatformFuture, RecoveryCode, StorageError, Ticket, Username, WriteOptions,
@@ -345,6 +347,36 @@ fn repeated_registration_of_a_throttled_account_is_a_conflict() {
     while guess().unwrap_err() == ClientError::InvalidCredentials {}
     let result = fixture.block_on(write(&client, "bob", None, NEW_PASSWORD));
     assert_eq!(result, Err(ClientError::UsernameTaken));
+}
+
+#[test]
+fn repeated_write_whose_follow_up_login_times_out_on_a_throttled_account_is_unavailable() {
+    for is_reset in [false, true] {
+        let fixture = Fixture::new(15);
+        let (client, storage) = create_device(&fixture);
+        let receipt = fixture.block_on(write(&client, "bob", None, PASSWORD)).unwrap();
+        let old_code = receipt.recovery_code.filter(|_| is_reset);
+        if is_reset {
+            fixture.block_on(write(&client, "bob", old_code.as_ref(), PASSWORD)).unwrap();
+        }
+        // As after a killed write, the device's first key is not the account's.
+        let device_key = Some(SigningKey::from_seed(&[4; 32]));
+        let state = DeviceState { device_key, ..Default::default() }.encode().to_vec();
+        *storage.items.lock().iter_mut().find(|it| it.0.ends_with(".device")).unwrap().1 = state;
+        let request = SessionRequest::default();
+        let guess = || fixture.client.login("bob", "wrong", &request, Default::default());
+        while fixture.block_on(guess()).unwrap_err() == ClientError::InvalidCredentials {}
+
+        let start_count = Arc::new(AtomicUsize::new(0));
+        fixture.delay_requests(move |_, request| {
+            let is_start = matches!(request, Request::Start(_));
+            delay_if(is_start && start_count.fetch_add(1, Ordering::Relaxed) >= 5, NEVER)
+        });
+        let client = fixture.configure_client(|config| config.timeout = 2 * SECOND);
+        let client = client.with_storage(Some(storage));
+        let result = fixture.block_on(write(&client, "bob", old_code.as_ref(), PASSWORD));
+        assert!(matches!(result, Err(ClientError::Unavailable(_))), "{result:?}");
+    }
 }
 
 #[test]
