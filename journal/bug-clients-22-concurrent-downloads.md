@@ -19,9 +19,11 @@ Concurrent operations of one client stagger their downloads separately.
 **Tests.** `client::transport::downloads`. `login_and_update_succeed_if_one_download_takes_half_of_the_timeout` failed in all eight cases with the old schedule.
 `update_cluster_does_not_repeat_a_slow_download` now expects one download in place of five.
 
-**Rerun.** The unchanged script failed 1 of 10 commands, and 3 of 14 in a variant with only registrations. Its relay downloads the document over the same limited link, and the failures
-recurred at about the period of its polls. In a copy that stops the relay, all 20 commands succeeded, in 4.0 to 7.1 s. That copy was not run before the fix.
+**Rerun.** All 10 commands of the unchanged script succeeded, in 3.8 to 7.6 s. An earlier run with this fix failed 1 of 10, and 3 of 14 in a variant with only registrations.
+The script's relay downloads the document over the same limited link, and those failures recurred at about the period of its polls. With the relay stopped, 20 of 20 succeeded.
 `verify` with a current document transfers 2 kB in place of 723.
+
+**Wrong guess.** The fix was undone once, because two random seeds failed with it and passed without it. Their cause was [another](bug-clients-23-wait-for-a-vanished-document.md).
 
 **What the first version broke.** It staggered different documents too, so a liar's private one cost each login a round trip, which the equivocation tests
 caught. And a queued download lost its position when its permit was renewed, so two stalling operators took turns for ever.
