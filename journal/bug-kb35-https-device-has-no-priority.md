@@ -1,4 +1,4 @@
-# A returning device with only HTTPS gets no priority (open)
+# A returning device with only HTTPS gets no priority (fixed up to three times the capacity)
 
 **Found by** a language model's [security review](security-review.md), as finding 49. The promise of priority was then narrowed to exclude these devices.
 
@@ -6,19 +6,28 @@
 
 **Cause.** The priority token is in the packet, which follows the TLS handshake. Handshakes get one batch in 16, and wait in the kernel's queue before that.
 
-**Attempts**, all in the load model with seed 1. Goodput is a fraction of the nominal capacity in seconds 9 to 14. The longer run has such devices for 14 s in place of 4.
+**Fix.** The Rust client, and so the command line, Python and the JVM, offers a proof of the token as an ALPN name. So does Node.js. Under a backlog a node peeks at the
+ClientHello, and ranks such a handshake with the tokens' packets, within the account's rate. While first requests alone far exceed its capacity, it accepts four times as many
+connections, so that they do not expire in the kernel's queue. Earlier nodes ignore the name.
 
-| Change | Failed | Failed in the longer run | Goodput |
+**Attempts**, all in the load model with seed 1 and such devices for 14 s. Goodput is a fraction of the nominal capacity in seconds 9 to 14.
+
+| Change | Failed | Goodput | Failed 2 s or more after an overload, and after an outage |
 |---|---|---|---|
-| None | 37 of 92 | 209 of 260 | 1.10 |
-| Every second batch is a handshake | 0 of 79 | Not run | 0.46 |
-| The node knows the token at the handshake, and serves that first | 10 of 69 | 221 of 281 | 1.06 |
-| The same, and it accepts four times as many connections | 0 of 82 | 0 of 286 | 0.97 |
+| None | 209 of 260 | 1.10 | 0 and 0 |
+| Every second batch is a handshake (devices for 4 s) | 0 of 79 | 0.46 | Not run |
+| The token in the ClientHello | 173 of 284 | 1.07 | 0 and 0 |
+| The same, and twice the connections under any backlog | 6 of 233 | 0.99 | 0 and 1 |
+| The same with four times | 0 of 291 | 0.96 | 4 and 15 |
+| Four times, only while first requests far exceed the capacity (kept) | 0 of 276 | 0.97 | 0 and 0 |
 
-The first attempt more than halves the goodput. The second fails in the kernel's queue.
+Accepting more under any backlog took the spare capacity that ends an overload. `no_login_fails_two_seconds_after_an_overload_or_an_outage_at_80_percent` caught that.
 
-**Why it is open.** The last row is a fix in the model only, where the node was simply told the token. The four load tests that ran with it kept their limits. A real one
-needs a proof of the token in the ClientHello, from the Rust client and from Node.js, and a parser that reads it before the handshake is ranked. That was not built,
-for lack of time. A browser cannot send such a proof, and needs a relay.
+**Cost.** At three to seven times the capacity, the model's goodput falls by 0.09 to 0.14. The model does not charge for reading the ClientHello. An observer of HTTPS now sees the
+encrypted token, as one of datagrams did. A token buys a handshake, which costs about eight packets.
 
-**Test.** `returning_devices_that_have_only_https_log_in_during_an_overload` is expected to fail.
+**Tests.** `returning_devices_that_have_only_https_log_in_during_an_overload` was an expected failure. `priority_handshakes::` and the npm package's
+"a returning device proves its priority token in the ClientHello" check the real programs.
+
+**What remains.** At four times the capacity, 35 of 268 such logins fail in the kernel's queue, in place of 248 of 278. Eight times the connections mend that, at a goodput of 0.77,
+and fail again at five times. `returning_devices_that_have_only_https_log_in_at_four_times_the_capacity` is expected to fail. A browser cannot set an ALPN name, and needs a relay.

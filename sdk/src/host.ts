@@ -7,11 +7,15 @@ import type { DeviceStorage, OperatorReply, PasswordCheck } from "./types.js";
 
 /** The network access of a browser or of Node.js. Nothing that it returns is trusted. */
 export interface Carriers {
-  /** Posts `body`, and returns the body of the response, whatever its status. */
+  /**
+   * Posts `body`, and returns the body of the response, whatever its status. A new TLS connection
+   * should also offer the ALPN name `protocol`, which proves a priority token.
+   */
   post(
     url: string,
     body: Uint8Array<ArrayBuffer>,
     signal: AbortSignal,
+    protocol?: string,
   ): Promise<AsyncIterable<Uint8Array>>;
   openSocket?(): DatagramSocket;
 }
@@ -66,10 +70,15 @@ export class Host {
   }
 
   /** Rejects with a string. */
-  post(url: string, body: Uint8Array<ArrayBuffer>, maxReplyBytes: number): Task<Uint8Array> {
+  post(
+    url: string,
+    body: Uint8Array<ArrayBuffer>,
+    maxReplyBytes: number,
+    protocol?: string,
+  ): Task<Uint8Array> {
     return startTask(async (signal) => {
       try {
-        const chunks = await this.carriers.post(url, body, signal);
+        const chunks = await this.carriers.post(url, body, signal, protocol);
         this.#partialReplyCount += 1;
         return await readReply(chunks, maxReplyBytes).finally(() => (this.#partialReplyCount -= 1));
       } catch (error) {

@@ -148,6 +148,25 @@ test("a call succeeds although all idle connections have fallen silent", async (
   await nextClient.login("alice", PASSWORD);
 });
 
+test("a returning device proves its priority token in the ClientHello", async (context) => {
+  const storage = new Map();
+  await (await createClient({ storage, transport: "datagram" })).login("alice", PASSWORD);
+  await cluster.stopOperators(1);
+  const hellos = [];
+  const mock = net.createServer((socket) => {
+    socket.on("error", () => undefined);
+    socket.on("data", (bytes) => hellos.push(bytes.toString("latin1")) && socket.end());
+  });
+  await once(mock.listen(cluster.getPort(1), LOOPBACK.address), "listening");
+  context.after(async () => {
+    await once(mock.close(), "close");
+    await cluster.startOperators(1);
+  });
+  await (await createClient({ storage, transport: "https" })).login("alice", PASSWORD);
+  await waitUntil("the mock has a ClientHello", () => hellos.length > 0);
+  assert.match(hellos.join(""), /http\/1\.1.splitpass-priority\/[0-9a-f]{184}/s);
+});
+
 test("a failed call closes the connections that a proxy has not answered", async (context) => {
   const sockets = new Set();
   let connectionCount = 0;

@@ -39,6 +39,17 @@ pub trait Carriers: ThreadSafe + 'static {
     /// must not wait for it. The body is sealed, so the server's certificate needs no verification.
     fn post(&self, url: &str, body: Vec<u8>) -> PlatformFuture<Result<Vec<u8>, CarrierError>>;
 
+    /// As [`Self::post`]. A TLS connection that it opens should also offer the ALPN name `protocol`,
+    /// which no server selects. It proves a priority token, so an overloaded node serves it first.
+    fn post_with_protocol(
+        &self,
+        url: &str,
+        body: Vec<u8>,
+        _protocol: Option<String>,
+    ) -> PlatformFuture<Result<Vec<u8>, CarrierError>> {
+        self.post(url, body)
+    }
+
     /// Begins to connect to the server of `url`, because a [`Self::post`] is likely to follow.
     fn preconnect(&self, _url: &str) {}
 

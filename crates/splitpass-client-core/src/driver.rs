@@ -256,11 +256,14 @@ impl Driver {
             let has_only_downloads = packets.iter().all(|packet| {
                 self.scheduler.deliveries[packet.operator.to_offset()].is_download(packet.get_id())
             });
+            let protocol = (operation.priority_token.as_ref())
+                .filter(|_| carrier == Carrier::Https)
+                .and_then(|token| token.prove_connection(&packets[0], operation.estimate_time()));
             self.posts.push(Post {
                 carrier,
                 requests,
                 has_only_downloads,
-                response: self.connections.post(&url, body),
+                response: self.connections.post_with_protocol(&url, body, protocol),
             });
         }
         counts != (self.posts.len(), self.next_datagram.is_some())

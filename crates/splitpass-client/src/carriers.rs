@@ -5,7 +5,7 @@ use std::sync::Arc;
 use splitpass_client_core::{CarrierError, Carriers, PlatformFuture};
 
 use crate::datagrams::Datagrams;
-use crate::https::{Pool, RequestLimits, read_body};
+use crate::https::{EXTRA_PROTOCOL, Pool, RequestLimits, read_body};
 
 pub(crate) struct NativeCarriers {
     pub datagrams: Arc<Datagrams>,
@@ -30,12 +30,21 @@ impl Carriers for NativeCarriers {
     }
 
     fn post(&self, url: &str, body: Vec<u8>) -> PlatformFuture<Result<Vec<u8>, CarrierError>> {
+        self.post_with_protocol(url, body, None)
+    }
+
+    fn post_with_protocol(
+        &self,
+        url: &str,
+        body: Vec<u8>,
+        protocol: Option<String>,
+    ) -> PlatformFuture<Result<Vec<u8>, CarrierError>> {
         let (permit, pool, url) =
             (self.limits.acquire_permit(url), Arc::clone(&self.pool), url.to_owned());
         let (max_bytes, body_guard) = (self.max_response_bytes, Arc::downgrade(&self.body_guard));
         Box::pin(async move {
             let _permit = permit?;
-            let body = pool.send_request(&url, body).await?;
+            let body = EXTRA_PROTOCOL.scope(protocol, pool.send_request(&url, body)).await?;
             let _body_guard = body_guard.upgrade();
             read_body(body, max_bytes).await
         })

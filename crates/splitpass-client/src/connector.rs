@@ -46,11 +46,12 @@ impl<T: Read + Write + Send> Io for T {}
 #[derive(Debug)]
 struct UnauthenticatedServer;
 
-/// Connects to the origin of `uri`, from the local address `source`.
+/// Connects to the origin of `uri`, from the local address `source`. TLS also offers `extra_protocol`.
 pub(crate) async fn connect(
     uri: Uri,
     proxies: &Matcher,
     source: Option<IpAddr>,
+    extra_protocol: Option<String>,
 ) -> Result<Stream, BoxError> {
     let (proxy, has_tls) = (proxies.intercept(&uri), uri.scheme_str() == Some("https"));
     let stream = match &proxy {
@@ -71,7 +72,9 @@ pub(crate) async fn connect(
         return Ok(Stream { io: Box::pin(stream), is_http2: false, is_proxied: proxy.is_some() });
     }
     let name = ServerName::try_from(get_host(&uri).to_owned())?;
-    let stream = TLS_CONNECTOR.connect(name, stream.into_inner()).await?;
+    let mut protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+    protocols.extend(extra_protocol.map(String::into_bytes));
+    let stream = TLS_CONNECTOR.with_alpn(protocols).connect(name, stream.into_inner()).await?;
     let is_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
     Ok(Stream { io: Box::pin(TokioIo::new(stream)), is_http2, is_proxied: false })
 }
@@ -136,7 +139,6 @@ fn build_tls_config() -> rustls::ClientConfig {
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(UnauthenticatedServer))
         .with_no_client_auth();
-    config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
     // A ticket would link the operations of one process.
     config.resumption = rustls::client::Resumption::disabled();
     config
@@ -262,7 +264,7 @@ mod tests {
             let proxy = format!("{scheme}://user:secret@{address}");
             let proxies = Matcher::builder().all(proxy).no(exception).build_lossy();
             let result =
-                connect(format!("http://{address}").parse().unwrap(), &proxies, None).await;
+                connect(format!("http://{address}").parse().unwrap(), &proxies, None, None).await;
             assert_eq!(
                 result.ok().map(|stream| stream.is_proxied),
                 expected,

@@ -47,6 +47,12 @@ const SERVER_SILENCE_TIMEOUT: Duration = Duration::from_millis(750);
 /// The same if the server answers other requests. An overloaded node delays a refusal by over 1 s.
 const REQUEST_SILENCE_TIMEOUT: Duration = Duration::from_millis(2500);
 
+tokio::task_local! {
+    /// The further ALPN name of a connection that the current request opens. hyper passes its
+    /// connector only the URI, but calls it while the request is polled.
+    pub(crate) static EXTRA_PROTOCOL: Option<String>;
+}
+
 /// Connections, which close when the pool and its requests are dropped.
 pub(crate) struct Pool {
     source_address: Option<IpAddr>,
@@ -127,7 +133,8 @@ impl Pool {
             let ((mut sender, receiver), source) = (oneshot::channel(), self.source_address);
             entry.insert((Instant::now(), Some(receiver)));
             tokio::spawn(async move {
-                let connection = pin!(timeout(CONNECT_TIMEOUT, connect(uri, &PROXIES, source)));
+                let connection =
+                    pin!(timeout(CONNECT_TIMEOUT, connect(uri, &PROXIES, source, None)));
                 if let Either::Left((Ok(Ok(stream)), _)) =
                     select(connection, sender.cancellation()).await
                 {
@@ -150,10 +157,11 @@ impl Pool {
             let entry = servers.lock().insert(uri.authority().cloned(), (Instant::now(), None));
             let receiver =
                 entry.filter(|it| it.0.elapsed() < MAX_UNUSED_DURATION).and_then(|it| it.1);
+            let protocol = EXTRA_PROTOCOL.try_with(Clone::clone).unwrap_or_default();
             async move {
                 match OptionFuture::from(receiver).await {
                     Some(Ok(stream)) => Ok(stream),
-                    _ => timeout(CONNECT_TIMEOUT, connect(uri, &PROXIES, source)).await?,
+                    _ => timeout(CONNECT_TIMEOUT, connect(uri, &PROXIES, source, protocol)).await?,
                 }
             }
         });

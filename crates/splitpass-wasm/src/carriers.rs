@@ -14,7 +14,13 @@ use crate::platform::{Host, Task, describe_exception, run_task};
 #[wasm_bindgen]
 extern "C" {
     #[wasm_bindgen(method)]
-    fn post(this: &Host, url: &str, body: Uint8Array, max_reply_bytes: usize) -> Task;
+    fn post(
+        this: &Host,
+        url: &str,
+        body: Uint8Array,
+        max_reply_bytes: usize,
+        protocol: Option<&str>,
+    ) -> Task;
     #[wasm_bindgen(method, js_name = isReceiving)]
     fn is_receiving(this: &Host) -> bool;
     #[wasm_bindgen(method, js_name = openSocket)]
@@ -70,7 +76,17 @@ impl Carriers for WebCarriers {
     }
 
     fn post(&self, url: &str, body: Vec<u8>) -> PlatformFuture<Result<Vec<u8>, CarrierError>> {
-        let task = run_task(self.host.post(url, body[..].into(), MAX_REPLY_BYTES));
+        self.post_with_protocol(url, body, None)
+    }
+
+    fn post_with_protocol(
+        &self,
+        url: &str,
+        body: Vec<u8>,
+        protocol: Option<String>,
+    ) -> PlatformFuture<Result<Vec<u8>, CarrierError>> {
+        let task =
+            run_task(self.host.post(url, body[..].into(), MAX_REPLY_BYTES, protocol.as_deref()));
         Box::pin(async {
             let reply = task.await.map_err(|error| CarrierError(describe_exception(&error)))?;
             Ok(reply.unchecked_into::<Uint8Array>().to_vec())

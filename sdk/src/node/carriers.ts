@@ -35,7 +35,7 @@ const origins = new Map<string, { requestCount: number; waiters: Set<() => void>
 const lastResponses = new WeakMap<Socket, { origin: string; time: number }>();
 
 export const carriers: Carriers = {
-  async post(url, body, signal) {
+  async post(url, body, signal, protocol) {
     const [client, agent] = url.startsWith("https:")
       ? [https, (await getProxyAgent(url)) ?? httpsAgent]
       : [http, httpAgent];
@@ -47,6 +47,7 @@ export const carriers: Carriers = {
       signal,
       connectSignal: signal,
       rejectUnauthorized: false,
+      ...(protocol && { ALPNProtocols: ["http/1.1", protocol] }),
     };
     const { origin } = new URL(url);
     const releasePermit = await acquirePermit(origin, signal);

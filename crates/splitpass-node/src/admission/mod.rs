@@ -20,7 +20,9 @@ use parking_lot::Mutex;
 use siphasher::sip::SipHasher24;
 use splitpass_crypto::SymmetricKey;
 use splitpass_protocol::message::{Refusal, Request};
-use splitpass_protocol::transport::{Cookie, Hint, PriorityKey, RequestBody, RequestPacket};
+use splitpass_protocol::transport::{
+    Cookie, Hint, PriorityKey, PriorityUse, RequestBody, RequestPacket,
+};
 use splitpass_protocol::{NodeId, OPERATOR_COUNT, OperatorIndex, THRESHOLD, Timestamp};
 use subtle::ConstantTimeEq;
 
@@ -52,6 +54,8 @@ const COOKIE_FACTOR: u64 = 4;
 const NEEDED_COPY_NUMBER: u64 = 3;
 /// The connections that a worker without a backlog accepts between two passes.
 const MAX_ACCEPT_COUNT: usize = 64;
+/// The same in an overload. With fewer, a connection with a priority token expires in the kernel's queue.
+const OVERLOAD_ACCEPT_COUNT: usize = 4 * PASS_BATCH_COUNT;
 
 /// What an [`Admission`] starts from.
 pub struct AdmissionParameters<'a> {
@@ -278,6 +282,16 @@ impl<T> Admission<T> {
         Some((Rank { level, hash }, permit))
     }
 
+    /// Returns the rank of a TLS handshake that had `rank`, and whose ClientHello has the ALPN name
+    /// `protocol`. Call it only during a backlog, because it charges the token's account.
+    pub fn rank_handshake(&self, rank: Rank, protocol: &[u8], now: Now) -> Rank {
+        let token = self.priority_key.verify_connection(protocol, self.node, now.wall_time);
+        match token.is_some_and(|token| self.charge_token(token, now)) {
+            true => Rank { level: rank.level.min(Level::Token), ..rank },
+            false => rank,
+        }
+    }
+
     /// Makes the next connection from `address` a continuation, because a write does not fit a datagram.
     pub fn expect_write(&self, address: IpAddr) {
         self.writers.insert(self.hash_writer(address));
@@ -356,10 +370,15 @@ impl<T> Admission<T> {
     /// Clients connect when a node is slow. The kernel drops their SYNs for far less than a worker
     /// pays to accept and reset them, which would keep the node slow.
     pub fn get_accept_limit(&self) -> usize {
-        if self.get_load().has_backlog { PASS_BATCH_COUNT } else { MAX_ACCEPT_COUNT }
+        match self.get_load() {
+            // The cost would prolong an overload that only retries sustain.
+            load if load.is_overloaded_by_first_requests() => OVERLOAD_ACCEPT_COUNT,
+            Load { has_backlog: true, .. } => PASS_BATCH_COUNT,
+            _ => MAX_ACCEPT_COUNT,
+        }
     }
 
-    /// Returns how many packets a priority token has moved ahead of a backlog.
+    /// Returns how many packets and handshakes a priority token has moved ahead of a backlog.
     pub fn count_priority_packets(&self) -> u64 {
         self.priority_packet_count.load(Relaxed)
     }
@@ -418,12 +437,15 @@ impl<T> Admission<T> {
     }
 
     fn admit_token(&self, packet: &RequestPacket, now: Now) -> bool {
-        // A copy of a packet must not use up its account's rate.
-        let is_admitted = (packet.operator, packet.node) == self.node
-            && self.priority_key.verify(packet, now.wall_time).is_some_and(|token| {
-                self.used_token_proofs.insert(token.id)
-                    && self.token_rates.admit_key(&token.account_prefix, now.monotonic_time)
-            });
+        (packet.operator, packet.node) == self.node
+            && (self.priority_key.verify(packet, now.wall_time))
+                .is_some_and(|token| self.charge_token(token, now))
+    }
+
+    fn charge_token(&self, token: PriorityUse, now: Now) -> bool {
+        // A copy of a proof must not use up its account's rate.
+        let is_admitted = self.used_token_proofs.insert(token.id)
+            && self.token_rates.admit_key(&token.account_prefix, now.monotonic_time);
         if is_admitted {
             self.priority_packet_count.fetch_add(1, Relaxed);
         }

@@ -54,7 +54,7 @@ pub enum Level {
     Late,
     /// A retry that has waited in the socket, or a request from an unproved address in a flood.
     Low,
-    /// A TLS handshake. These have a fixed share.
+    /// A TLS handshake without a priority token. These have a fixed share.
     Connection,
 }
 
@@ -97,6 +97,14 @@ pub struct Load {
     pub has_backlog: bool,
     /// How long the driver lets datagrams collect in its sockets. It is zero if few jobs arrive.
     pub batch_delay: Duration,
+}
+
+impl Load {
+    /// Returns whether the overload would last without retries. The margin keeps the cost of
+    /// refusing those from making it last.
+    pub(super) fn is_overloaded_by_first_requests(&self) -> bool {
+        self.is_overloaded && 2 * self.counts.first_arrival_count > 3 * self.counts.served_count
+    }
 }
 
 pub(super) struct Queue<T> {
@@ -171,11 +179,9 @@ impl<T> Queue<T> {
         self.sequence_number += 1;
         self.counts.arrival_count += 1;
         self.counts.first_arrival_count += u64::from(rank.level <= Level::First);
-        let Load { counts, is_overloaded, is_ranked, .. } = self.get_load();
+        let load @ Load { is_ranked, .. } = self.get_load();
         // An overload by first requests lasts anyway, and retries improve a user's odds against bots.
-        // The margin keeps the cost of refusing retries from making it last.
-        let is_retry_equal =
-            is_overloaded && 2 * counts.first_arrival_count > 3 * counts.served_count;
+        let is_retry_equal = load.is_overloaded_by_first_requests();
         let level =
             if rank.level == Level::Retry && is_retry_equal { Level::First } else { rank.level };
         let key = (level, if is_ranked { rank.hash } else { 0 }, self.sequence_number);

@@ -408,6 +408,21 @@ fn handshakes_beside_as_many_packets_get_neither_more_nor_less_than_their_share(
 }
 
 #[test]
+fn a_token_moves_a_handshake_ahead_once_per_proof_and_within_the_rate_of_its_account() {
+    let worker = Worker::new(0);
+    let (admission, now) = (&worker.admission, worker.get_now());
+    let token =
+        admission.priority_key.issue(&AccountId([1; 32]), &AttemptId([0; 32]), now.wall_time);
+    let rank_handshake = |counter| {
+        let protocol = token.prove_connection(&worker.build_packet(0, counter), now.wall_time);
+        let (rank, _) = admission.admit_connection(ADDRESS, now).unwrap();
+        admission.rank_handshake(rank, protocol.unwrap().as_bytes(), now).level
+    };
+    assert_eq!([0, 0].map(rank_handshake), [Level::Token, Level::Connection]);
+    assert_eq!((1..30).filter(|counter| rank_handshake(*counter) == Level::Token).count(), 9);
+}
+
+#[test]
 fn a_full_queue_sheds_its_last_job() {
     let mut worker = Worker::new(0);
     worker.submit_requests(5, 1, ORIGIN);

@@ -16,7 +16,8 @@ pub use self::packet::{
     RequestId, RequestPacket, SealedRequest,
 };
 pub use self::priority::{
-    PRIORITY_TOKEN_LIFETIME, PriorityKey, PriorityProof, PriorityToken, PriorityUse,
+    PRIORITY_PROTOCOL_PREFIX, PRIORITY_TOKEN_LIFETIME, PriorityKey, PriorityProof, PriorityToken,
+    PriorityUse,
 };
 pub use self::relay::{
     MAX_RELAY_PACKET_COUNT, MAX_RELAY_REQUEST_BYTES, RELAY_PATH, RelayRequest, RelayResponse,

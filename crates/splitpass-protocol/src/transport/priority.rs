@@ -1,7 +1,7 @@
 //! Priority tokens, with which a device that has logged in is served first during an overload.
 //!
 //! A token is a secret, an account and an expiry, encrypted under a key that all operators share.
-//! The device gets the secret in a sealed reply, and proves it anew for each packet.
+//! The device gets the secret in a sealed reply, and proves it anew for each packet and connection.
 
 use std::time::Duration;
 
@@ -9,14 +9,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_crypto::{SymmetricKey, Zeroizing, define_byte_array};
 use subtle::ConstantTimeEq;
 
-use super::{RequestBody, RequestPacket};
-use crate::{AccountId, AttemptId, Timestamp};
+use super::{RequestBody, RequestId, RequestPacket};
+use crate::{AccountId, AttemptId, NodeId, OperatorIndex, Timestamp};
 
 /// How long a token is valid. Each login replaces it.
 pub const PRIORITY_TOKEN_LIFETIME: Duration = Duration::from_secs(30 * 86_400);
 /// How far a proof's time may be from the node's, so that an observer cannot save proofs up.
 const MAX_PROOF_AGE: Duration = Duration::from_secs(30);
 const NONCE_BYTES: usize = 16;
+/// The start of the ALPN protocol name that carries a connection's proof. No server selects it.
+pub const PRIORITY_PROTOCOL_PREFIX: &str = "splitpass-priority/";
 
 define_byte_array!(
     /// A nonce, then the encrypted secret, account prefix and expiry, then the tag.
@@ -30,7 +32,7 @@ pub struct PriorityToken {
     secret: [u8; 16],
 }
 
-/// One use of a [`PriorityToken`], which is valid only for its packet.
+/// One use of a [`PriorityToken`], which is valid only for its packet or connection.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PriorityProof {
     token: EncryptedPriorityToken,
@@ -86,7 +88,32 @@ impl PriorityKey {
 
     /// Returns `None` unless `packet` has a recent proof of an unexpired token.
     pub fn verify(&self, packet: &RequestPacket, now: Timestamp) -> Option<PriorityUse> {
-        let (proof, now_s) = (packet.priority.as_ref()?, convert_to_seconds(now));
+        let proof = packet.priority.as_ref()?;
+        self.verify_proof(proof, now, |secret| compute_mac(secret, packet, proof.time_s))
+    }
+
+    /// Returns `None` unless the ALPN name `protocol` has such a proof for a connection to `node`.
+    pub fn verify_connection(
+        &self,
+        protocol: &[u8],
+        node: (OperatorIndex, NodeId),
+        now: Timestamp,
+    ) -> Option<PriorityUse> {
+        let bytes =
+            hex::decode(protocol.strip_prefix(PRIORITY_PROTOCOL_PREFIX.as_bytes())?).ok()?;
+        let (id, proof): (RequestId, PriorityProof) = borsh::from_slice(&bytes).ok()?;
+        self.verify_proof(&proof, now, |secret| {
+            compute_connection_mac(secret, node, id, proof.time_s)
+        })
+    }
+
+    fn verify_proof(
+        &self,
+        proof: &PriorityProof,
+        now: Timestamp,
+        compute_expected_mac: impl FnOnce(&[u8; 16]) -> Option<[u8; 16]>,
+    ) -> Option<PriorityUse> {
+        let now_s = convert_to_seconds(now);
         if u64::from(proof.time_s.abs_diff(now_s)) > MAX_PROOF_AGE.as_secs() {
             return None;
         }
@@ -94,7 +121,7 @@ impl PriorityKey {
         let contents = self.encryption_key.decrypt_with_nonce(&extend(nonce), &[], ciphertext);
         let (secret, account_prefix, expiry_s): Contents =
             borsh::from_slice(&contents.ok()?).ok()?;
-        let mac = compute_mac(&secret, packet, proof.time_s)?;
+        let mac = compute_expected_mac(&secret)?;
         let id = u64::from_le_bytes(extend(&mac[..8]));
         (bool::from(mac.ct_eq(&proof.mac)) && now_s < expiry_s)
             .then_some(PriorityUse { account_prefix, id })
@@ -107,6 +134,15 @@ impl PriorityToken {
         let time_s = convert_to_seconds(now);
         let mac = compute_mac(&self.secret, packet, time_s)?;
         Some(PriorityProof { token: self.encrypted, time_s, mac })
+    }
+
+    /// Returns the ALPN name for a connection that is opened for `packet`. A node ranks the TLS
+    /// handshake before it can read the packet.
+    pub fn prove_connection(&self, packet: &RequestPacket, now: Timestamp) -> Option<String> {
+        let (id, time_s) = (packet.get_id(), convert_to_seconds(now));
+        let mac = compute_connection_mac(&self.secret, (packet.operator, packet.node), id, time_s)?;
+        let proof = PriorityProof { token: self.encrypted, time_s, mac };
+        Some([PRIORITY_PROTOCOL_PREFIX, &hex::encode(borsh::to_vec(&(id, proof)).ok()?)].concat())
     }
 }
 
@@ -128,8 +164,21 @@ impl std::fmt::Debug for PriorityToken {
 fn compute_mac(secret: &[u8; 16], packet: &RequestPacket, time_s: u32) -> Option<[u8; 16]> {
     let RequestBody::Sealed(sealed) = &packet.body else { return None };
     let input = borsh::to_vec(&(packet.operator, packet.node, time_s, sealed)).ok()?;
-    let key = SymmetricKey::from_bytes(&extend(secret));
-    Some(extend(&key.compute_mac("splitpass/2/priority-proof", &[&input]).0[..16]))
+    Some(compute_short_mac(secret, "splitpass/2/priority-proof", &input))
+}
+
+fn compute_connection_mac(
+    secret: &[u8; 16],
+    node: (OperatorIndex, NodeId),
+    id: RequestId,
+    time_s: u32,
+) -> Option<[u8; 16]> {
+    let input = borsh::to_vec(&(node, time_s, id)).ok()?;
+    Some(compute_short_mac(secret, "splitpass/6/priority-connection", &input))
+}
+
+fn compute_short_mac(secret: &[u8; 16], label: &'static str, input: &[u8]) -> [u8; 16] {
+    extend(&SymmetricKey::from_bytes(&extend(secret)).compute_mac(label, &[input]).0[..16])
 }
 
 /// Appends zeros to `bytes`, which must have at most `N`.
@@ -149,7 +198,6 @@ mod tests {
 
     use super::*;
     use crate::transport::SealedRequest;
-    use crate::{NodeId, OperatorIndex};
 
     const ACCOUNT: AccountId = AccountId([7; 32]);
     const NOW: Timestamp = Timestamp(1_800_000_000_000);
@@ -202,5 +250,26 @@ mod tests {
         }
         let observed = PriorityToken { encrypted: token.encrypted, secret: [0; 16] };
         assert_eq!(key.verify(&build_packet(&observed, NOW), NOW), None);
+    }
+
+    #[test]
+    fn an_observer_cannot_move_a_connection_proof_to_another_node_request_or_time() {
+        let key = build_key(1);
+        let token = key.issue(&ACCOUNT, &AttemptId([1; 32]), NOW);
+        let packet = build_packet(&token, NOW);
+        let node = (packet.operator, packet.node);
+        let protocol = token.prove_connection(&packet, NOW).unwrap().into_bytes();
+        assert!(protocol.len() <= 255, "the ALPN name has {} bytes", protocol.len());
+        assert_eq!(key.verify_connection(&protocol, node, NOW).unwrap().account_prefix, [7; 8]);
+        assert_eq!(key.verify_connection(&protocol, node, NOW + 2 * MAX_PROOF_AGE), None);
+        for other_node in [(OperatorIndex::ALL[1], node.1), (node.0, NodeId(2))] {
+            assert_eq!(key.verify_connection(&protocol, other_node, NOW), None);
+        }
+        for index in 0..protocol.len() {
+            let mut changed = protocol.clone();
+            changed[index] = if changed[index] == b'0' { b'1' } else { b'0' };
+            assert_eq!(key.verify_connection(&changed, node, NOW), None, "byte {index}");
+            assert_eq!(key.verify_connection(&protocol[..index], node, NOW), None);
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! HTTPS for clients, and plain HTTP for the proxies that terminate it.
 
+mod client_hello;
 mod connection;
 mod head;
 pub(crate) mod proxy;
@@ -12,13 +13,16 @@ use std::time::Duration;
 
 use mio::net::{TcpListener, TcpStream};
 use socket2::SockRef;
-use splitpass_node::admission::{Origin, SourceClass, SourcePermit, Verdict, contains_address};
+use splitpass_node::admission::{
+    Origin, Rank, SourceClass, SourcePermit, Verdict, contains_address,
+};
 use splitpass_node::{Ingress, yield_to_scheduler};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::time::{Instant, timeout_at};
 use tokio_rustls::TlsAcceptor;
 
+use self::client_hello::{peek_protocol, wait_for_protocol};
 use self::connection::{Peer, serve_requests};
 use self::proxy::read_proxy_header;
 
@@ -107,6 +111,33 @@ impl Accepted {
         // In an overload most clients leave while they wait in the kernel's queue.
         if is_closed_by_peer(&self.socket) {
             return refuse_connection(server, &self.socket, ConnectionResult::Abandoned);
+        }
+        // Without a backlog the order does not matter, so a token is neither read nor charged.
+        match server.admission.get_load().has_backlog.then(|| peek_protocol(&self.socket)) {
+            Some(Err(error)) if error.kind() == ErrorKind::WouldBlock => {
+                let server = Arc::clone(server);
+                tokio::spawn(async move {
+                    let protocol = wait_for_protocol(&self.socket).await;
+                    self.enqueue_handshake(&server, address, rank, protocol, source_permit);
+                });
+            }
+            result => {
+                let protocol = result.and_then(Result::ok).flatten();
+                self.enqueue_handshake(server, address, rank, protocol, source_permit);
+            }
+        }
+    }
+
+    fn enqueue_handshake(
+        self,
+        server: &Arc<Server>,
+        address: IpAddr,
+        mut rank: Rank,
+        priority_protocol: Option<Vec<u8>>,
+        source_permit: Option<SourcePermit>,
+    ) {
+        if let Some(protocol) = priority_protocol {
+            rank = server.admission.rank_handshake(rank, &protocol, server.node.get_now());
         }
         let peer = Peer { address, is_trusted_proxy: false, is_admitted: true };
         let job = |server: &Arc<Server>, verdict: Verdict| match verdict {

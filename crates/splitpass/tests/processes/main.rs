@@ -20,6 +20,7 @@ mod node_check;
 mod operations;
 mod outdated_files;
 mod peer_port;
+mod priority_handshakes;
 #[cfg(target_os = "linux")] // It needs `setsid --ctty`.
 mod prompt;
 mod proxies;

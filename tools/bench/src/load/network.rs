@@ -144,12 +144,21 @@ impl Carriers for DelayedCarriers {
     }
 
     fn post(&self, url: &str, body: Vec<u8>) -> PlatformFuture<Result<Vec<u8>, CarrierError>> {
+        self.post_with_protocol(url, body, None)
+    }
+
+    fn post_with_protocol(
+        &self,
+        url: &str,
+        body: Vec<u8>,
+        protocol: Option<String>,
+    ) -> PlatformFuture<Result<Vec<u8>, CarrierError>> {
         let send_time =
             self.open_connection(url).max(Instant::now()) + self.paths.draw_tcp_delay(url, 1);
         let (inner, url) = (Arc::clone(&self.inner), url.to_owned());
         Box::pin(async move {
             sleep_until(send_time).await;
-            inner.post(&url, body).await
+            inner.post_with_protocol(&url, body, protocol).await
         })
     }
 

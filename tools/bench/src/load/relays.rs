@@ -114,8 +114,17 @@ impl Carriers for BalancedCarriers {
     }
 
     fn post(&self, url: &str, body: Vec<u8>) -> PlatformFuture<Result<Vec<u8>, CarrierError>> {
+        self.post_with_protocol(url, body, None)
+    }
+
+    fn post_with_protocol(
+        &self,
+        url: &str,
+        body: Vec<u8>,
+        protocol: Option<String>,
+    ) -> PlatformFuture<Result<Vec<u8>, CarrierError>> {
         if url.strip_suffix(RELAY_PATH) != Some(&self.balancer.0[0].url) {
-            return self.inner.post(url, body);
+            return self.inner.post_with_protocol(url, body, protocol);
         }
         let now = Instant::now();
         self.spawn_health_checks(now);

@@ -192,16 +192,19 @@ impl Node {
             Carrier::Datagram | Carrier::Https => SourceClass::Validated,
         };
         let origin = Origin { address: IpAddr::V4(Ipv4Addr::from_bits(packet.login)), class };
+        let token = packet.proof_time.map(|time| {
+            let account = AccountId(std::array::from_fn(|it| packet.login.to_le_bytes()[it % 4]));
+            (self.priority_key.issue(&account, &AttemptId([0; 32]), time), time)
+        });
+        let mut header = packet.build_header();
         let rank = if packet.is_handshake {
-            Ok(self.admission.admit_connection(origin.address, now).expect("no limit applies").0)
+            let (rank, _) =
+                self.admission.admit_connection(origin.address, now).expect("no limit applies");
+            let protocol = (token.filter(|_| self.admission.get_load().has_backlog))
+                .and_then(|(token, time)| token.prove_connection(&header, time));
+            Ok(protocol.map_or(rank, |it| self.admission.rank_handshake(rank, it.as_bytes(), now)))
         } else {
-            let mut header = packet.build_header();
-            if let Some(time) = packet.proof_time {
-                let account =
-                    AccountId(std::array::from_fn(|it| packet.login.to_le_bytes()[it % 4]));
-                let token = self.priority_key.issue(&account, &AttemptId([0; 32]), time);
-                header.priority = token.prove(&header, time);
-            }
+            header.priority = token.and_then(|(token, time)| token.prove(&header, time));
             let datagram_age = (packet.carrier != Carrier::Https).then_some(age);
             let has_channel =
                 packet.follows_handshake || self.get_channel(packet).served_counters != 0;

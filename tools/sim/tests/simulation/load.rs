@@ -136,6 +136,22 @@ fn in_an_overload_retries_and_connections_leave_most_of_the_capacity_to_logins()
     assert_goodput(&report, capacity, 0.8);
 }
 
+/// Returns how many returning devices with only HTTPS fail at `utilization` times the capacity.
+fn count_https_failures(utilization: f64) -> usize {
+    let scenario = Scenario { speed: 0.25, ..build_scenario() };
+    let scenario = (scenario.with_load(0..14, 0.02, &[(LoginKind::Returning, 1.0)]))
+        .with_carrier(Carrier::Https)
+        .with_peak_load(0..14, utilization - 0.02);
+    let latencies = run_load(&scenario, 1).get_interval(ALL_SECONDS).returning_latencies;
+    assert!(latencies.len() > 200);
+    Interval::count_failures(&latencies)
+}
+
+#[test]
+fn returning_devices_that_have_only_https_log_in_during_an_overload() {
+    assert_eq!(count_https_failures(3.0), 0);
+}
+
 #[test]
 fn an_overload_through_a_relay_leaves_most_of_the_capacity_to_logins() {
     let (report, capacity) = run_overload(build_scenario(), Carrier::Relay);

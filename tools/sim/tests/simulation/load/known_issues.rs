@@ -37,16 +37,9 @@ fn service_is_normal_within_two_seconds_of_an_overload_by_logins_that_retry() {
 }
 
 #[test]
-#[should_panic(expected = "returning devices that have only HTTPS fail in an overload")]
-fn returning_devices_that_have_only_https_log_in_during_an_overload() {
-    let scenario = Scenario { speed: 0.25, ..build_scenario() };
-    let scenario = (scenario.with_load(0..4, 0.02, &[(LoginKind::Returning, 1.0)]))
-        .with_carrier(Carrier::Https)
-        .with_peak_load(0..14, 2.98);
-    let latencies = run_load(&scenario, 1).get_interval(ALL_SECONDS).returning_latencies;
-    assert!(latencies.len() > 50);
-    let failure_count = Interval::count_failures(&latencies);
-    assert_eq!(failure_count, 0, "returning devices that have only HTTPS fail in an overload");
+#[should_panic(expected = "returning devices that have only HTTPS fail")]
+fn returning_devices_that_have_only_https_log_in_at_four_times_the_capacity() {
+    assert_eq!(count_https_failures(4.0), 0, "returning devices that have only HTTPS fail");
 }
 
 #[test]

@@ -1,0 +1,103 @@
+//! Reads the proof of a priority token from a ClientHello, and leaves the bytes to the handshake.
+
+use std::io::{self, ErrorKind};
+use std::os::fd::AsFd as _;
+
+use mio::net::TcpStream;
+use rustls::server::Acceptor;
+use splitpass_node::admission::REQUEST_LIFETIME;
+use splitpass_protocol::transport::PRIORITY_PROTOCOL_PREFIX;
+use tokio::io::Interest;
+
+/// A ClientHello with a post-quantum key share has about 2,000 bytes. A longer one gets no priority.
+const MAX_HELLO_BYTES: usize = 4096;
+
+/// Returns the ALPN name with the proof. Fails with `WouldBlock` while the ClientHello is incomplete.
+pub(super) fn peek_protocol(socket: &TcpStream) -> io::Result<Option<Vec<u8>>> {
+    let (mut bytes, mut acceptor) = ([0; MAX_HELLO_BYTES], Acceptor::default());
+    let length = socket.peek(&mut bytes)?;
+    acceptor.read_tls(&mut &bytes[..length])?;
+    match acceptor.accept() {
+        Ok(Some(accepted)) => Ok((accepted.client_hello().alpn().into_iter().flatten())
+            .find(|name| name.starts_with(PRIORITY_PROTOCOL_PREFIX.as_bytes()))
+            .map(<[u8]>::to_vec)),
+        Ok(None) if (1..MAX_HELLO_BYTES).contains(&length) => Err(ErrorKind::WouldBlock.into()),
+        _ => Ok(None),
+    }
+}
+
+/// As [`peek_protocol`], and waits up to [`REQUEST_LIFETIME`] for the ClientHello.
+pub(super) async fn wait_for_protocol(socket: &TcpStream) -> Option<Vec<u8>> {
+    // A duplicate descriptor, so that the handshake can register `socket` again.
+    let duplicate = socket.as_fd().try_clone_to_owned().ok()?;
+    let registration = tokio::net::TcpStream::from_std(duplicate.into()).ok()?;
+    let read_protocol = async {
+        loop {
+            // Readiness is never cleared after the client's end of the stream.
+            let is_closed = registration.ready(Interest::READABLE).await?.is_read_closed();
+            match registration.try_io(Interest::READABLE, || peek_protocol(socket)) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock && !is_closed => {}
+                result => return result,
+            }
+        }
+    };
+    tokio::time::timeout(REQUEST_LIFETIME, read_protocol).await.ok()?.ok()?
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write as _;
+    use std::net::{Ipv4Addr, Shutdown, TcpListener};
+    use std::sync::Arc;
+
+    use rustls::{ClientConfig, ClientConnection, RootCertStore};
+
+    use super::*;
+
+    const PROTOCOL: &[u8] = b"splitpass-priority/00";
+
+    /// Returns the accepted socket, and the client's socket with the ClientHello that it can send.
+    fn open_connection() -> (TcpStream, std::net::TcpStream, Vec<u8>) {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        let client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let socket = listener.accept().unwrap().0;
+        socket.set_nonblocking(true).unwrap();
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let builder =
+            ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+        let mut config =
+            builder.unwrap().with_root_certificates(RootCertStore::empty()).with_no_client_auth();
+        config.alpn_protocols = vec![b"http/1.1".to_vec(), PROTOCOL.to_vec()];
+        let (connection, mut hello) =
+            (ClientConnection::new(config.into(), Ipv4Addr::LOCALHOST.into()), Vec::new());
+        connection.unwrap().write_tls(&mut hello).unwrap();
+        (TcpStream::from_std(socket), client, hello)
+    }
+
+    #[tokio::test]
+    async fn client_hello_that_arrives_in_parts_is_read_and_not_consumed() {
+        let (socket, mut client, hello) = open_connection();
+        let send_parts = async {
+            for part in hello.chunks(hello.len() / 3) {
+                assert_eq!(peek_protocol(&socket).unwrap_err().kind(), ErrorKind::WouldBlock);
+                client.write_all(part).unwrap();
+                tokio::task::yield_now().await;
+            }
+        };
+        assert_eq!(tokio::join!(wait_for_protocol(&socket), send_parts).0.unwrap(), PROTOCOL);
+        assert_eq!(socket.peek(&mut [0; MAX_HELLO_BYTES]).unwrap(), hello.len());
+    }
+
+    #[tokio::test]
+    async fn wait_ends_for_an_incomplete_client_hello_and_for_other_bytes() {
+        for (bytes, is_closed) in [(None, false), (None, true), (Some(&b"POST / HTTP"[..]), false)]
+        {
+            let (socket, mut client, hello) = open_connection();
+            client.write_all(bytes.unwrap_or(&hello[..100])).unwrap();
+            if is_closed {
+                client.shutdown(Shutdown::Write).unwrap();
+            }
+            assert_eq!(wait_for_protocol(&socket).await, None);
+        }
+    }
+}
