@@ -14,10 +14,20 @@ imports no entries until its time is confirmed, because the credit would age the
 
 **Test.** `suspension_counts_only_if_three_peers_have_had_no_step` replaces the expected failure. `step_frees_no_attempt_even_at_all_five_operators` is unchanged.
 
+## A step back
+
+**Cause.** A node refused logins after any step until two peers confirmed its time, because it might have been suspended.
+
+**Fix.** Neither a suspension nor a snapshot moves the wall clock back against the monotonic clock. So after a step back that leaves the wall clock within 15 s of its time, a node without
+peers keeps that time and serves again after one round of heartbeats.
+
+**Test.** `node_that_is_cut_off_keeps_its_time_after_a_small_step_back_and_still_notices_a_suspension` failed before the fix. `step_stops_evaluations_until_two_peers_confirm_the_time` now
+steps back by 20 s, not 2 s.
+
 ## What remains
 
 - **Downtime or a suspension without witnesses.** The node has only its own wall clock, and a step of that would free every entry.
-- **A step of 2 s at a node that is cut off.** It could accept timestamps that are fresh by both clocks, which keeps the guess bound. But a machine that resumes from a
-  snapshot sees the same jump, and may lack a change that it has acknowledged since. Only a peer can show that, and serving without one would let the old password in.
-  A reviewer noted that a restarted node already serves in that state, so treating a small step as a restart would add no new kind of failure, only one more way to it. That is untried.
+- **A step forward at a node that is cut off.** A machine that resumes from a snapshot sees the same jump, and may lack a change that it has acknowledged since. Only a peer can show that.
+  Treating the step as a restart, as a reviewing model proposed, would turn that refusal into a login with the old password, so it was not built.
   `three_operators_that_are_cut_off_from_each_other_serve_after_a_clock_step` is the expected failure.
+- **A step back by over 15 s.** It may correct a clock that was that far ahead, and the guess bound needs clocks within C.

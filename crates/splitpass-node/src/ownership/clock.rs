@@ -21,6 +21,8 @@ use crate::{Environment, Node, NodeParameters, StoreOrigin};
 pub(crate) const CLOCK_STORE_INTERVAL: Duration = Duration::from_secs(10);
 /// The key of the [`ClockRow`] in [`Table::Metadata`].
 pub(crate) const CLOCK_KEY: &[u8] = b"recovery/clock";
+/// The key of [`TimeHistory::last_jump`] in [`Table::Metadata`]. Since format version 6.
+pub(crate) const LAST_JUMP_KEY: &[u8] = b"recovery/last-jump";
 /// The smallest change of the wall clock against the monotonic clock that counts as a step.
 const STEP_THRESHOLD_MS: u64 = 500;
 /// The furthest that the time stays from the median of the agreeing wall clocks. It exceeds the error
@@ -100,6 +102,10 @@ struct TimeHistory {
     last_time: i64,
     /// The aging clock at the last verdict of this process.
     last_aging_time: Option<i64>,
+    /// The time minus the aging stamp, at the last verdict or at the start.
+    time_lead: i64,
+    /// The aging clock when `time_lead` last grew by more than the tolerance.
+    last_jump: Option<i64>,
 }
 
 impl ClockSample {
@@ -133,6 +139,7 @@ impl Clock {
         let clock = Self::resume(row, monotonic, wall_offset, parameters.cluster.get_settings());
         let ranges = parameters.store.read(Table::Metadata, TIME_RANGES_KEY)?;
         clock.history.lock().ranges = ranges.unwrap_or_default();
+        clock.history.lock().last_jump = parameters.store.read(Table::Metadata, LAST_JUMP_KEY)?;
         Ok(clock)
     }
 
@@ -165,6 +172,8 @@ impl Clock {
                 ranges: TimeRanges::default(),
                 last_time: row.time,
                 last_aging_time: None,
+                time_lead: time - (row.aging_time + downtime),
+                last_jump: None,
             }),
             tolerance,
         }
@@ -195,6 +204,19 @@ impl Clock {
     /// Returns the ranges to store, unless the time has never stepped.
     pub(super) fn get_time_ranges(&self) -> Option<TimeRanges> {
         Some(self.history.lock().ranges.clone()).filter(|it| *it != TimeRanges::default())
+    }
+
+    /// Returns [`TimeHistory::last_jump`].
+    pub(super) fn get_last_jump(&self) -> Option<i64> {
+        self.history.lock().last_jump
+    }
+
+    /// Returns the time at which a downtime began, if it awaits confirmation and exceeds the tolerance.
+    pub(super) fn find_downtime_start(&self) -> Option<Timestamp> {
+        let anchor = (*self.anchor.lock())?;
+        let is_pending =
+            !self.agrees(self.stamp_offset.load(SeqCst), self.aging_offset.load(SeqCst));
+        is_pending.then_some(Timestamp(anchor.time.max(0) as u64))
     }
 
     pub(crate) fn build_report(&self, environment: &dyn Environment) -> ClockReport {
@@ -248,11 +270,14 @@ impl Clock {
 
     /// Confirms or corrects the time from at most one sample per peer operator, all taken while the
     /// wall clock's offset was `wall_offset`. Returns whether the clocks should be stored now.
+    ///
+    /// `max_downtime` is the peers' measurement of the time since [`Self::find_downtime_start`].
     pub(crate) fn apply_samples(
         &self,
         monotonic: Duration,
         wall_offset: i64,
         samples: &[ClockSample],
+        max_downtime: Duration,
     ) -> bool {
         let mut anchor = self.anchor.lock();
         let current = self.time_offset.load(SeqCst);
@@ -261,7 +286,7 @@ impl Clock {
         self.is_unanimous.store(agreeing_count == OPERATOR_COUNT, SeqCst);
         let corrected = current + self.pending_correction.load(SeqCst);
         let Some(verdict) = self.judge_samples(corrected, wall_offset, samples) else {
-            return false;
+            return self.accept_step_back(convert_duration(monotonic), wall_offset);
         };
         self.pending_correction.store(0, SeqCst);
         let monotonic = convert_duration(monotonic);
@@ -274,6 +299,12 @@ impl Clock {
             || self.needs_confirmation.load(SeqCst);
         if let (Some(anchor), true) = (*anchor, verdict.confirms_wall_clock) {
             let credited_offset = anchor.aging_time + verdict.earliest_offset - anchor.time;
+            let measured_offset = anchor.aging_time + convert_duration(max_downtime) - monotonic;
+            // The peers' times may differ from their wall clocks by the tolerance.
+            let credited_offset = match self.agrees(measured_offset, credited_offset) {
+                true => credited_offset,
+                false => credited_offset.min(measured_offset),
+            };
             aging_offset = credited_offset.clamp(aging_offset, stamp_offset);
         }
         self.aging_offset.store(aging_offset, SeqCst);
@@ -294,10 +325,26 @@ impl Clock {
         is_changed || has_stepped
     }
 
+    /// Keeps the time without peers, if the wall clock has stepped back to `wall_offset` and still agrees
+    /// with it. A suspension or a snapshot moves the wall clock only forward. Returns whether it did.
+    fn accept_step_back(&self, monotonic: i64, wall_offset: i64) -> bool {
+        let is_accepted = self.wall_offset.load(SeqCst) - wall_offset > STEP_THRESHOLD_MS as i64
+            && self.agrees(self.time_offset.load(SeqCst), wall_offset);
+        if is_accepted {
+            self.steady_since.store(monotonic, SeqCst);
+            self.wall_offset.store(wall_offset, SeqCst);
+        }
+        is_accepted
+    }
+
     /// Records the `time` of a verdict, and returns whether that ends a range. Downtime and confirmed
     /// suspensions have really passed, so they leave no gap.
     fn record_time(&self, time: i64, aging_time: i64) -> bool {
         let mut history = self.history.lock();
+        let last_lead = std::mem::replace(&mut history.time_lead, time - aging_time);
+        if history.time_lead > last_lead && !self.agrees(history.time_lead, last_lead) {
+            history.last_jump = Some(aging_time);
+        }
         let last_time = std::mem::replace(&mut history.last_time, time);
         let elapsed = history.last_aging_time.replace(aging_time).map(|last| aging_time - last);
         let expected_time = last_time + elapsed.unwrap_or(0);
@@ -417,6 +464,15 @@ impl Node {
     /// includes unconfirmed downtime, whose confirmation therefore does not age the attempt.
     pub(crate) fn get_aging_stamp(&self) -> Duration {
         Duration::from_millis(self.read_clock(&self.ownership.clock.stamp_offset))
+    }
+
+    /// Answers [`super::PeerRequest::GetElapsedTime`], in milliseconds.
+    pub(super) fn measure_time_since(&self, start_time: Timestamp) -> u64 {
+        let elapsed_ms = self.get_time().0.saturating_sub(start_time.0);
+        let stamp = convert_duration(self.get_aging_stamp());
+        let last_jump = self.ownership.clock.get_last_jump();
+        last_jump
+            .map_or(elapsed_ms, |jump| elapsed_ms.min(stamp.saturating_sub(jump).max(0) as u64))
     }
 
     fn read_clock(&self, offset: &AtomicI64) -> u64 {

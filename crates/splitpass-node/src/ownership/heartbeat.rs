@@ -156,11 +156,22 @@ pub(crate) async fn run_round(node: &Arc<Node>) {
             peers.insert(*operator, target.address);
         }
     }
+    let max_downtime = match state.clock.find_downtime_start() {
+        Some(start_time) => super::downtime::measure_downtime(node, start_time, &peers).await,
+        None => Some(Duration::MAX),
+    };
     super::suspension::detect_suspension(node, wall_offset, peers).await;
-    let samples: Vec<_> = samples.into_values().map(|(_, sample)| sample).collect();
+    // A verdict settles the downtime, so it waits until two peers have measured that.
+    let samples: Vec<_> = samples
+        .into_values()
+        .map(|(_, sample)| sample)
+        .filter(|_| max_downtime.is_some())
+        .collect();
+    let (now, max_downtime) =
+        (node.environment.get_monotonic_time(), max_downtime.unwrap_or_default());
     // Samples from before a suspension would confirm the time at which it began.
     if !is_step(wall_offset, measure_wall_offset(&*node.environment))
-        && state.clock.apply_samples(node.environment.get_monotonic_time(), wall_offset, &samples)
+        && state.clock.apply_samples(now, wall_offset, &samples, max_downtime)
     {
         state.positions.mark_clock_changed();
     }

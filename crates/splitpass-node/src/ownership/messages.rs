@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_crypto::{Digest, Signature};
 use splitpass_protocol::cluster::ClusterDocument;
-use splitpass_protocol::{NodeId, OPERATOR_COUNT, THRESHOLD};
+use splitpass_protocol::{NodeId, OPERATOR_COUNT, THRESHOLD, Timestamp};
 
 use super::{ClockReport, PartitionRange, SignedClaim, SignedPosition, SteadyClock};
 
@@ -23,6 +23,8 @@ pub enum PeerRequest {
     OfferCluster(Box<ClusterDocument>),
     /// Answered by [`PeerResponse::SteadyClock`]. Earlier releases refuse it as invalid.
     GetSteadyClock,
+    /// Answered by [`PeerResponse::ElapsedTime`]. Releases before format version 6 refuse it as invalid.
+    GetElapsedTime(Timestamp),
 }
 
 /// The response to a [`PeerRequest`].
@@ -34,6 +36,11 @@ pub enum PeerResponse {
     Heartbeat(Box<HeartbeatResponse>),
     /// See [`PeerRequest::GetSteadyClock`].
     SteadyClock(SteadyClock),
+    /// See [`PeerRequest::GetElapsedTime`].
+    ElapsedTime {
+        /// Since the requested time, or since the receiver's time last stepped forward if that is less.
+        elapsed_ms: u64,
+    },
 }
 
 /// Which peers a takeover accepts as sources, and how many it needs.

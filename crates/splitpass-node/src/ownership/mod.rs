@@ -3,6 +3,7 @@
 
 mod claim;
 mod clock;
+mod downtime;
 pub(crate) mod heartbeat;
 mod introduction;
 pub(crate) mod membership;
@@ -68,6 +69,9 @@ pub(crate) fn handle_peer_request(
         PeerRequest::GetSteadyClock => Ok(PeerResponse::SteadyClock(
             node.ownership.clock.build_steady_clock(&*node.environment),
         )),
+        PeerRequest::GetElapsedTime(start_time) => {
+            Ok(PeerResponse::ElapsedTime { elapsed_ms: node.measure_time_since(start_time) })
+        }
         PeerRequest::Heartbeat(request) => heartbeat::answer_heartbeat(node, sender, *request),
     }
 }

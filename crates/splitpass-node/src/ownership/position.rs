@@ -15,7 +15,7 @@ use splitpass_protocol::store::{LogPosition, Store, StoreError, Table, WriteBatc
 use splitpass_protocol::{NodeId, OperatorIndex, implement_signable};
 
 use super::PartitionRange;
-use super::clock::{CLOCK_KEY, CLOCK_STORE_INTERVAL};
+use super::clock::{CLOCK_KEY, CLOCK_STORE_INTERVAL, LAST_JUMP_KEY};
 use super::partitions::{DataState, iter_partitions};
 use super::time_ranges::TIME_RANGES_KEY;
 use crate::takeover::{new_cluster, succession};
@@ -176,6 +176,9 @@ fn write_clocks(node: &Node) -> Result<(), StoreError> {
     // A time from after a step must not be stored without that step.
     if let Some(ranges) = node.ownership.clock.get_time_ranges() {
         write_bookkeeping(node, TIME_RANGES_KEY, &ranges)?;
+    }
+    if let Some(aging_time) = node.ownership.clock.get_last_jump() {
+        write_bookkeeping(node, LAST_JUMP_KEY, &aging_time)?;
     }
     write_bookkeeping(node, CLOCK_KEY, &row)
 }

@@ -61,6 +61,8 @@ fn message_fixtures_are_unchanged() {
     check_encoding::<takeover::PeerResponse>("version-6/peer-response-takeover");
     check_encoding::<login::PeerRequest>("version-6/peer-request-login");
     check_encoding::<login::PeerResponse>("version-6/peer-response-login");
+    check_encoding::<ownership::PeerRequest>("version-6/peer-request-ownership");
+    check_encoding::<ownership::PeerResponse>("version-6/peer-response-ownership");
     check_encoding::<WriteBatch>("version-1/log-batch");
 }
 

@@ -1,5 +1,6 @@
 //! Clock steps, suspensions and downtime.
 
+mod downtime;
 mod known_issues;
 
 use futures::future::join;
@@ -22,7 +23,7 @@ fn measure_error(simulation: &Simulation, operator: u8) -> Duration {
 
 #[test]
 fn step_stops_evaluations_until_two_peers_confirm_the_time() {
-    for offset_ms in [-2 * HOUR_MS, -2000, 2000, 2 * HOUR_MS] {
+    for offset_ms in [-2 * HOUR_MS, -20_000, 2000, 2 * HOUR_MS] {
         let simulation = &start_with_account(1);
         simulation.block_on(async {
             crash_nodes(simulation, &[3, 4, 5]);
@@ -37,6 +38,21 @@ fn step_stops_evaluations_until_two_peers_confirm_the_time() {
             assert_eq!(log_in(simulation, &[1, 2, 3], OLD_PASSWORD).await, "ok");
         });
     }
+}
+
+#[test]
+fn node_that_is_cut_off_keeps_its_time_after_a_small_step_back_and_still_notices_a_suspension() {
+    let simulation = &start_with_account(1);
+    simulation.block_on(async {
+        crash_nodes(simulation, &[4, 5]);
+        simulation.partition(&[get_name(1)]);
+        simulation.get_clock(get_name(1)).set_wall_offset(-2000);
+        assert_eq!(log_in(simulation, &[1, 2, 3], OLD_PASSWORD).await, "ok");
+        assert!(measure_error(simulation, 1) < SECOND / 10);
+        simulation.suspend(get_name(1), 2 * SECOND).await;
+        simulation.sleep(MINUTE).await;
+        assert!(is_refusing(simulation, 1).await);
+    });
 }
 
 #[test]
