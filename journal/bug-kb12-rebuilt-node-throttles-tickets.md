@@ -17,9 +17,19 @@ repetition of the entry, which earlier releases merge away.
 
 **Tests.** `tickets::admission::rebuilds`. Its first test was an expected failure, and the other two hold the bound. The reproduction no longer shows the bug.
 
+## A resharded node
+
+**Cause.** It counted the union of its peers' entries, although its predecessor knows exactly which attempts the operator has answered.
+
+**Fix.** It still copies the peers' entries, because the predecessor may fail. After the fence it fetches the predecessor's log, checks again that the predecessor has lost nothing, and replaces them.
+
+**Cost.** Two more round trips to the predecessor, beside the transfers from the peers. The operator is absent meanwhile, so the replacement covers at most 1 MiB and 4,096 rows of a partition.
+
+**Tests.** `successor_counts_only_the_attempts_that_its_operator_has_answered`. Its neighbour withholds the predecessor's log, and shows the earlier behaviour. The test with a flood of 170,000 rows now expects 4,096 fewer.
+
 ## What remains
 
 - Entries from an earlier release, from before a settings update, or in a cluster that once lacked `admit` count as before, for their hour.
-- The node's open part is full once the cluster has answered six guesses, and the owner's typos at other operators count against the owner's part.
-  It cannot know which of them the lost disk held. A resharded node could take its predecessor's log alone, but it copies its peers' before it knows that the
-  predecessor will hand over. That was not built.
+- After a lost disk, the node's open part is full once the cluster has answered six guesses, and the owner's typos at other operators count against the owner's part.
+  An entry at one source may be a guess of that source, the lost node and the peer that is down. With all four peers it may be a guess of the lost node and one that withholds it. So no entry
+  can be left out. The expected failures are `rebuilt_node_admits_a_new_device_after_guesses_that_it_did_not_answer` and `rebuilt_node_admits_the_owner_after_typos_that_it_did_not_answer`.

@@ -19,3 +19,5 @@ The history checker no longer permits `conflict` for these writes.
 
 **Left.** Where sign-up is open, a registration has no proof, so an operator can register a loser's value whenever the name is free again. Anyone can take a
 free name there, so only the choice of the password is the user's. A `register` ticket that is later than both the winner and its deletion allows the same for 4 s.
+`operator_cannot_replay_a_losing_registration_once_the_name_is_free` is the expected failure. Operators could refuse the replay only if the credential named its version, which those of released clients do not.
+A proof of freshness beside the credential would not help while nodes accept those clients' registrations without one.

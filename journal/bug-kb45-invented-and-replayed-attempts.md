@@ -10,8 +10,11 @@
 | Count it against the owner only if its proof verifies under the account's key | The key may have been replaced since, and rows of released formats keep a verified proof without its signature. Ignoring either frees a thief's guesses. The operator also holds valid proofs of the owner's successful logins, which peers forget after a minute. |
 
 An honest source of a real guess and a malicious source of an invented one can send the same row, so the node can only choose between the guess bound and this
-operator's availability. It keeps the bound. A partial fix is untried: keep every proof's signature, and verify it if the account's key is older than the window.
-That would leave only the owner's own recent proofs, once no peer has rows of a released format. `malicious_source_does_not_throttle_the_owner_at_a_rebuilt_node` is the expected failure.
+operator's availability. It keeps the bound. `malicious_source_does_not_throttle_the_owner_at_a_rebuilt_node` is the expected failure. A resharded node now replaces its peers' entries by its
+predecessor's (`bug-kb12-rebuilt-node-throttles-tickets.md`), so this needs a lost disk, or more rows than that replacement covers.
+
+A partial fix was designed and not built: keep every proof's signature, and verify it if the account's key is older than the window. A malicious source can pose as release 0.3.0, which sends no
+signature of a verified proof, so the node would have to ignore an honest one's entries too. That frees a thief's guesses during an upgrade. The source could also still list four of the owner's own logins.
 
 **Replayed starts.** A start without an owner's signature is one that anybody can make, so the replay gives nothing that six guesses of its own would not:
 see `bug-kb15-throttled-by-others.md`. With a signature, it adds at most one entry per operator for an attempt that the owner did make, and by default the

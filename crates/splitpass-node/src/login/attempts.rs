@@ -309,6 +309,10 @@ impl AttemptLog {
         &mut self.0.evaluations
     }
 
+    pub(super) fn clear(&mut self) {
+        self.0 = Row::default();
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.0.entries.is_empty() && self.0.evaluations.get_all().is_empty()
     }

@@ -43,7 +43,7 @@ pub use self::report::{AttemptReport, AttemptSummary, Capacity};
 pub(super) use self::start::start;
 pub use self::statistics::LoginStatistics;
 pub use self::transfer::ExportedAttempts;
-pub(super) use self::transfer::{export_attempts, import_attempts};
+pub(super) use self::transfer::{delete_attempts, export_attempts, import_attempts};
 use super::{Node, NodeParameters};
 use crate::expiring_map::ExpiringMap;
 use crate::pacer::Pacer;

@@ -109,6 +109,23 @@ pub(crate) fn import_attempts(node: &Node, attempts: Vec<ExportedAttempts>) -> R
     Ok(())
 }
 
+/// Deletes those of the first `limit` rows in `accounts` that `is_selected` accepts. Their partition
+/// is not being served.
+pub(crate) fn delete_attempts(
+    node: &Node,
+    accounts: RangeInclusive<AccountId>,
+    limit: usize,
+    is_selected: impl Fn(&AccountId) -> bool,
+) -> Result<(), Refusal> {
+    let logs = scan_logs(node, &accounts.start().0, &accounts.end().0, limit)?;
+    for (account, mut log) in logs.into_iter().filter(|(account, _)| is_selected(account)) {
+        let _guard = node.lock_account(&account);
+        log.clear();
+        log.store(node, &account)?;
+    }
+    Ok(())
+}
+
 /// Returns the first `max_length` of `entries` that are no markers, with their classes.
 ///
 /// A marker counts only if its source knew all `update_count` settings updates, and so every registrar.

@@ -1,9 +1,11 @@
 //! The transfer of a partition's attempts, of which an outsider can create any number.
 //!
 //! The claimant copies them before the fence, in pages of bounded size, and resumes after a failure.
-//! After the fence it asks only for those that the source has recorded or renewed since.
+//! After the fence it asks only for those that the source has recorded or renewed since. The
+//! predecessor's log then replaces the peers', which also has attempts that this operator never answered.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -13,6 +15,7 @@ use splitpass_protocol::{AccountId, OperatorIndex, Partition};
 use super::import::{Source, increment_account};
 use super::messages::AttemptWatermark;
 use super::source::{ATTEMPT_PAGE_SIZE, export_page};
+use super::succession::Predecessor;
 use super::{ExportRequest, PeerRequest, PeerResponse};
 use crate::pacer::{Pacer, ROW_COST, TABLE_COST};
 use crate::peer::{build_response_error, build_variant_error};
@@ -29,6 +32,8 @@ const MIN_COPIED_AGE: Duration = Duration::from_secs(5);
 /// A copy that brought more rows than this is followed by another, up to [`MAX_COPY_COUNT`].
 const MAX_FINAL_ROW_COUNT: usize = 4096;
 const MAX_COPY_COUNT: usize = 4;
+/// The operator is absent while the predecessor's log is fetched.
+const PREDECESSOR_LOG_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How far this process has copied each missing partition from each peer.
 #[derive(Default)]
@@ -42,8 +47,8 @@ struct Progress {
     pending: Option<(AttemptWatermark, AccountId)>,
 }
 
-struct ImportedPage {
-    row_count: usize,
+pub(super) struct Page {
+    rows: Vec<login::ExportedAttempts>,
     next_account: Option<AccountId>,
     watermark: Option<AttemptWatermark>,
 }
@@ -66,10 +71,10 @@ pub(super) async fn copy_attempts(source: &Source<'_>) -> Result<(), PeerError> 
     while copy_count < MAX_COPY_COUNT {
         let first_account = progress.pending.map_or(source.get_first_account(), |(_, next)| next);
         let page = import_page(source, first_account, progress.copied, false).await?;
-        let Some(ImportedPage { watermark: Some(watermark), next_account, .. }) = page else {
+        let Some(Page { watermark: Some(watermark), next_account, .. }) = page else {
             return Ok(());
         };
-        row_count += page.map_or(0, |page| page.row_count);
+        row_count += page.map_or(0, |page| page.rows.len());
         let watermark = progress.pending.map_or(watermark, |(first, _)| first);
         progress = match next_account {
             Some(account) => Progress { pending: Some((watermark, account)), ..progress },
@@ -109,13 +114,66 @@ async fn import_from_earlier_release(source: &Source<'_>) -> Result<(), PeerErro
     source.import_pages(PeerRequest::ExportAttempts, extract_page, paging, import_rows).await
 }
 
-/// Returns `None` if the source runs a release that does not know the request.
+/// Returns the first page of the fenced `predecessor`, unless that fails or has lost data meanwhile.
+pub(super) async fn fetch_predecessor_log(
+    node: &Arc<Node>,
+    partition: Partition,
+    predecessor: &Predecessor,
+) -> Option<Page> {
+    let source = predecessor.build_source(node, partition);
+    let fetch_log = async {
+        let page = fetch_page(&source, source.get_first_account(), None, true).await.ok()??;
+        predecessor.fetch_operator_state(node, partition).await.ok()?;
+        Some(page)
+    };
+    node.environment.run_with_timeout(PREDECESSOR_LOG_TIMEOUT, fetch_log).await?
+}
+
+/// Replaces the entries of the accounts that the predecessor's `page` covers, in at most
+/// [`MAX_FINAL_ROW_COUNT`] rows. The node does not serve `partition`.
+pub(super) async fn import_predecessor_log(
+    node: &Node,
+    partition: Partition,
+    page: Page,
+) -> Result<(), PeerError> {
+    // After a failure, the next try must copy the deleted entries again.
+    node.takeover.attempt_copies.remove_partition(partition);
+    let accounts = partition.get_account_range(node.get_cluster().get_settings().partition_count);
+    let is_covered = |account: &AccountId| page.next_account.is_none_or(|next| *account < next);
+    node.store.wait_for_capacity().await;
+    login::delete_attempts(node, accounts, MAX_FINAL_ROW_COUNT, is_covered)?;
+    import_rows(node, &page.rows).await
+}
+
+async fn import_rows(node: &Node, rows: &[login::ExportedAttempts]) -> Result<(), PeerError> {
+    let mut pacer = Pacer::for_bulk_work(node);
+    for chunk in rows.chunks(CHUNK_SIZE) {
+        node.store.wait_for_capacity().await;
+        login::import_attempts(node, chunk.to_vec())?;
+        pacer.add_cost(ROW_COST * chunk.len()).await;
+    }
+    Ok(())
+}
+
+/// As [`fetch_page`], and imports the page.
 async fn import_page(
     source: &Source<'_>,
     first_account: AccountId,
     copied: Option<AttemptWatermark>,
     is_final: bool,
-) -> Result<Option<ImportedPage>, PeerError> {
+) -> Result<Option<Page>, PeerError> {
+    let page = fetch_page(source, first_account, copied, is_final).await?;
+    import_rows(source.node, page.as_ref().map_or(&[], |page| &page.rows)).await?;
+    Ok(page)
+}
+
+/// Returns `None` if the source runs a release that does not know the request.
+async fn fetch_page(
+    source: &Source<'_>,
+    first_account: AccountId,
+    copied: Option<AttemptWatermark>,
+    is_final: bool,
+) -> Result<Option<Page>, PeerError> {
     let export = source.build_export_request(first_account);
     let (rows, next_account, watermark) = match source
         .request_page(PeerRequest::ExportNewAttempts { export, copied, is_final })
@@ -132,13 +190,7 @@ async fn import_page(
     if next_account == Some(first_account) {
         return Err(build_response_error("the page's next_account is its first_account"));
     }
-    let (node, mut pacer) = (source.node, Pacer::for_bulk_work(source.node));
-    for chunk in rows.chunks(CHUNK_SIZE) {
-        node.store.wait_for_capacity().await;
-        login::import_attempts(node, chunk.to_vec())?;
-        pacer.add_cost(ROW_COST * chunk.len()).await;
-    }
-    Ok(Some(ImportedPage { row_count: rows.len(), next_account, watermark }))
+    Ok(Some(Page { rows, next_account, watermark }))
 }
 
 /// Answers [`PeerRequest::ExportNewAttempts`].

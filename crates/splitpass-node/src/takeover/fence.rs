@@ -14,7 +14,7 @@ use super::pass::{
     REQUEST_TIMEOUT, TakeoverError, collect_quorum, list_reachable_peers, record_reported_claims,
 };
 use super::precopy::Sources;
-use super::{PeerRequest, PeerResponse, approval_copies, call, succession};
+use super::{PeerRequest, PeerResponse, approval_copies, attempts, call, succession};
 use crate::ownership::partitions::DataState;
 use crate::ownership::{SignedClaim, SourceRule};
 use crate::peer::{build_response_error, build_variant_error};
@@ -85,13 +85,17 @@ async fn transfer_and_serve<F: Future<Output = Result<u32, PeerError>>>(
         if let Some(predecessor) = node.takeover.predecessors.get_predecessor(node, partition)
             && let Ok(state) = predecessor.fetch_operator_state(node, partition).await
         {
-            return (Some(state), Some(Vec::new()));
+            let log = attempts::fetch_predecessor_log(node, partition, &predecessor).await;
+            return (Some(state), log, Some(Vec::new()));
         }
-        (None, approval_copies::fetch_copies(node, partition, signed).await)
+        (None, None, approval_copies::fetch_copies(node, partition, signed).await)
     };
     let transfers = node.environment.run_with_timeout(FENCE_TIMEOUT, transfers);
-    let (result, (operator_state, copies)) = join(transfers, fetch_own_state).await;
+    let (result, (operator_state, log, copies)) = join(transfers, fetch_own_state).await;
     let sources = result.ok_or(TakeoverError::Timeout("claim"))??;
+    if let Some(log) = log {
+        attempts::import_predecessor_log(node, partition, log).await?;
+    }
     if copies.is_none() {
         node.takeover.approval_repair.add_partition(partition, signed);
     }

@@ -140,17 +140,23 @@ impl Predecessor {
         }
     }
 
+    pub(super) fn build_source<'a>(
+        &'a self,
+        node: &'a Arc<Node>,
+        partition: Partition,
+    ) -> Source<'a> {
+        let (rule, operator, address) = (SourceRule::ThreeServing, node.operator, &self.address);
+        Source { node, partition, rule, operator, address, epoch: self.epoch }
+    }
+
     /// Imports the predecessor's instances, records and attempts. Returns the claim's epoch.
     pub(super) async fn transfer_state(
         &self,
         node: &Arc<Node>,
         partition: Partition,
     ) -> Result<u32, PeerError> {
-        let (rule, operator, address) = (SourceRule::ThreeServing, node.operator, &self.address);
         self.fetch_operator_state(node, partition).await?;
-        Source { node, partition, rule, operator, address, epoch: self.epoch }
-            .import_state()
-            .await?;
+        self.build_source(node, partition).import_state().await?;
         // Its data may have been damaged meanwhile.
         self.fetch_operator_state(node, partition).await?;
         Ok(self.claim.claim.epoch)

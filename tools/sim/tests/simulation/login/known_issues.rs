@@ -2,7 +2,7 @@
 
 use futures::{FutureExt as _, TryFutureExt as _};
 use splitpass_client_core::{ClientConfig, WriteOptions};
-use splitpass_node::login::ExportedAttempts;
+use splitpass_node::login::{Capacity, ExportedAttempts};
 use splitpass_node::{PeerRequest, takeover};
 use splitpass_protocol::encoding::{decode, encode};
 use splitpass_sim::NetworkConditions;
@@ -97,12 +97,12 @@ fn operator_cannot_replay_failed_logins_to_other_operators() {
     assert_not_throttled(result, "replayed starts throttle operators that no guess addressed");
 }
 
-#[test]
-#[should_panic(expected = "a source's invented entries throttle the owner at a rebuilt node")]
-fn malicious_source_does_not_throttle_the_owner_at_a_rebuilt_node() {
+/// Rebuilds operator 1 while operator 2 lists `entry_count` invented entries. Returns whether operator 1
+/// then admits the owner.
+fn admits_owner_beside_invented_entries(entry_count: u8) -> bool {
     let fixture = Fixture::new(8);
     // The attempt, the version, the class `Owner`, the proof `Valid` and the remaining milliseconds.
-    let entries = Vec::from_iter((0..LIMIT as u8).map(|it| ([it; 32], 1u64, 1u8, 2u8, 300_000u64)));
+    let entries = Vec::from_iter((0..entry_count).map(|it| ([it; 32], 1u64, 1u8, 2u8, 300_000u64)));
     let row: ExportedAttempts = decode(&encode(&(fixture.account, entries))).expect("valid");
     let partition = fixture.simulation.get_cluster().get_partition(&fixture.account);
     let cluster = fixture.simulation.get_cluster();
@@ -126,10 +126,55 @@ fn malicious_source_does_not_throttle_the_owner_at_a_rebuilt_node() {
     });
     fixture.rebuild(ALL[0]);
     let report = fixture.simulation.get_node(ALL[0].into()).report_attempts(&fixture.account);
+    report.expect("the node serves the account").has_capacity.owner
+}
+
+#[test]
+#[should_panic(expected = "a source's invented entries throttle the owner at a rebuilt node")]
+fn malicious_source_does_not_throttle_the_owner_at_a_rebuilt_node() {
+    assert!(admits_owner_beside_invented_entries(0), "the control has no invented entry");
     assert!(
-        report.expect("the node serves the account").has_capacity.owner,
+        admits_owner_beside_invented_entries(LIMIT as u8),
         "a source's invented entries throttle the owner at a rebuilt node"
     );
+}
+
+/// Has each other operator evaluate three guesses of its own, and rebuilds operator 1. Returns
+/// what that admits before and after.
+fn report_capacity_around_rebuild(
+    fixture: &Fixture,
+    prepare_guess: impl Fn() -> Guess,
+) -> [Capacity; 2] {
+    for operator in ALL[1..].iter().cycle().take(4 * 3) {
+        fixture.block_on(prepare_guess().request_evaluations(&[*operator]));
+    }
+    let report_capacity = || {
+        let report = fixture.simulation.get_node(ALL[0].into()).report_attempts(&fixture.account);
+        report.expect("the node serves the account").has_capacity
+    };
+    let before = report_capacity();
+    fixture.rebuild(ALL[0]);
+    [before, report_capacity()]
+}
+
+#[test]
+#[should_panic(expected = "guesses at other operators throttle new devices at a rebuilt node")]
+fn rebuilt_node_admits_a_new_device_after_guesses_that_it_did_not_answer() {
+    let fixture = Fixture::new(10);
+    let [before, after] =
+        report_capacity_around_rebuild(&fixture, || fixture.prepare_guess("wrong"));
+    assert!(before.open);
+    assert!(after.open, "guesses at other operators throttle new devices at a rebuilt node");
+}
+
+#[test]
+#[should_panic(expected = "typos at other operators throttle the owner at a rebuilt node")]
+fn rebuilt_node_admits_the_owner_after_typos_that_it_did_not_answer() {
+    let fixture = Fixture::new(11);
+    let [before, after] =
+        report_capacity_around_rebuild(&fixture, || fixture.prepare_device_guess());
+    assert!(before.owner);
+    assert!(after.owner, "typos at other operators throttle the owner at a rebuilt node");
 }
 
 #[test]

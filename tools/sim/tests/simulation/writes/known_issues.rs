@@ -1,7 +1,14 @@
 //! Expected failures: what one malicious operator does alone, or with others' retired keys.
 
+use std::time::Duration;
+
+use splitpass_node::records::Record;
 use splitpass_protocol::account::WriteValue;
 use splitpass_protocol::cluster::{EpochKeys, OperatorChange};
+use splitpass_protocol::message::{
+    AuthorizeRequest, Evidence, Request, Response, WriteOutcome, WriteRequest,
+};
+use splitpass_protocol::statement::Certified;
 
 use super::fixture::*;
 
@@ -68,5 +75,37 @@ fn retired_signing_key_cannot_exclude_its_operator() {
     assert!(
         fixture.log_in(&[2, 3, 4], OLD_PASSWORD).is_ok(),
         "a retired key excludes its honest operator"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a registration that ended as a conflict takes the name later")]
+fn operator_cannot_replay_a_losing_registration_once_the_name_is_free() {
+    let fixture = Fixture::new(5);
+    let value = deal_registration(&fixture, USERNAME, NEW_PASSWORD).value;
+    let loser = authorize_value(&fixture, &Record::new(fixture.account), value.clone());
+    assert_eq!(fixture.submit(&ALL_OPERATORS, &loser), vec![Ok(WriteOutcome::Conflict); 5]);
+    let client = fixture.create_client();
+    fixture.block_on(client.delete(USERNAME, OLD_PASSWORD, Default::default())).unwrap();
+    // Operator 1 has seen the value, and asks three others to authorize it as any client would.
+    let request = Request::Authorize(AuthorizeRequest {
+        account: fixture.account,
+        intent: value.compute_intent(),
+        expiry: fixture.get_time() + Duration::from_secs(2),
+        epochs: None,
+        sync: false,
+        evidence: Evidence::OpenSignUp,
+    });
+    let responses =
+        [2, 3, 4].map(|it| match fixture.block_on(fixture.send_request(it, &request)) {
+            Ok(Response::Authorize { authorization, signature }) => (authorization, signature),
+            result => panic!("the name is free, but got {result:?}"),
+        });
+    let (statement, signatures) = (responses[0].0.clone(), responses.map(|it| it.1));
+    let replay = WriteRequest { authorization: Certified { statement, signatures }, value };
+    fixture.submit(&ALL_OPERATORS, &replay);
+    assert!(
+        fixture.log_in(&ALL_OPERATORS, NEW_PASSWORD).is_err(),
+        "a registration that ended as a conflict takes the name later"
     );
 }

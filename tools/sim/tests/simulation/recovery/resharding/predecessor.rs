@@ -223,3 +223,42 @@ fn silent_predecessor_costs_its_timeout_once_and_not_for_each_batch() {
     let durations = [Simulation::crash, Simulation::pause].map(measure_replacement);
     assert!(durations[1] < durations[0] + 5 * SECOND, "{durations:?}");
 }
+
+/// Has each other operator evaluate four guesses of its own, and operator 1 two. Then moves operator 1's
+/// partitions, and returns how many more guesses it evaluates.
+async fn count_evaluations_after_resharding(simulation: &Simulation) -> usize {
+    for operator in [&[1; 2][..], &[2; 4], &[3; 4], &[4; 4], &[5; 4]].concat() {
+        send_guess(&mut prepare_guess(simulation), operator)
+            .await
+            .expect("the account has capacity");
+    }
+    simulation.sleep(MINUTE).await;
+    add_node(simulation, OWNERS[0], &[2]);
+    wait_until_moved(simulation, 2).await;
+    let mut evaluation_count = 0;
+    for _ in 0..PUBLIC_ATTEMPT_COUNT {
+        evaluation_count +=
+            usize::from(send_guess(&mut prepare_guess(simulation), 1).await.is_ok());
+    }
+    evaluation_count
+}
+
+#[test]
+fn successor_counts_only_the_attempts_that_its_operator_has_answered() {
+    let simulation = &start_with_accounts(1);
+    let evaluation_count = simulation.block_on(count_evaluations_after_resharding(simulation));
+    assert_eq!(evaluation_count, PUBLIC_ATTEMPT_COUNT - 2);
+}
+
+#[test]
+fn successor_counts_its_peers_attempts_if_the_predecessor_sends_none() {
+    let simulation = &start_with_accounts(1);
+    drop_peer_requests(simulation, |_, receiver, request| {
+        receiver == get_name(1)
+            && matches!(
+                request,
+                PeerRequest::Takeover(takeover::PeerRequest::ExportNewAttempts { .. })
+            )
+    });
+    assert_eq!(simulation.block_on(count_evaluations_after_resharding(simulation)), 0);
+}

@@ -66,7 +66,8 @@ fn resharding_copies_a_flood_of_attempts_while_the_previous_owner_serves() {
         assert!(simulation.wait_until(MINUTE, || !is_served_by(get_name(5))).await);
         assert!(simulation.wait_until(3 * SECOND, || is_served_by(new_name)).await);
     });
-    assert_eq!(count_rows(simulation, new_name, Table::Attempts), 170_000);
+    // The previous owner has answered none of them, and its log replaces only the first rows.
+    assert_eq!(count_rows(simulation, new_name, Table::Attempts), 170_000 - 4096);
 }
 
 #[test]
