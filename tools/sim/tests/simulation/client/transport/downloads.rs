@@ -11,7 +11,7 @@ use super::*;
 
 const TIME_SLICE: Duration = Duration::from_millis(10);
 
-fn is_document(reply: &ReplyPacket) -> bool {
+pub(super) fn is_document(reply: &ReplyPacket) -> bool {
     reply.encode().len() > MAX_DATAGRAM_BYTES
 }
 
@@ -22,7 +22,7 @@ fn limit_bandwidth(fixture: &Fixture, transfer_duration: Duration) -> Arc<Atomic
 }
 
 /// As [`limit_bandwidth`], with a duration for each operator. Each running download holds a clone of `link`.
-fn share_link(
+pub(super) fn share_link(
     fixture: &Fixture,
     link: Arc<()>,
     get_duration: impl Fn(OperatorIndex) -> Duration + Send + Sync + 'static,
@@ -84,7 +84,7 @@ impl Carriers for MonitoredCarriers {
     }
 }
 
-fn create_monitored_client(fixture: &Fixture, udp: Udp) -> (Client, Arc<()>) {
+pub(super) fn create_monitored_client(fixture: &Fixture, udp: Udp) -> (Client, Arc<()>) {
     let (inner, link) = (fixture.create_client_driver_with(udp), Arc::new(()));
     let platform = HookedPlatform { inner, hooks: LinkMonitor(Arc::downgrade(&link)) };
     let config = Simulation::build_client_config(&OperatorIndex::ALL);

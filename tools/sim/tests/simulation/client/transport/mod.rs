@@ -7,6 +7,7 @@ mod relays;
 mod replays;
 mod routes;
 mod timing;
+mod update_waits;
 
 use futures::future::ready;
 use splitpass_client_core::{Carrier, CarrierError, Platform};

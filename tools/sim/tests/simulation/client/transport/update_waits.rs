@@ -1,0 +1,93 @@
+//! A write that waits for the operators' newer `cluster.json`.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use futures::future::select;
+use splitpass_crypto::Digest;
+use splitpass_protocol::cluster::OperatorChange;
+
+use super::downloads::{create_monitored_client, is_document, share_link};
+use super::*;
+
+/// Makes each authorization name a document that no download gives, until the result is set to false.
+fn report_vanished_document(fixture: &Fixture) -> Arc<AtomicBool> {
+    let is_active = Arc::new(AtomicBool::new(true));
+    let is_reported = Arc::clone(&is_active);
+    fixture.intercept(
+        |_, request| delay_if(*request == Request::GetCluster, NEVER),
+        move |_, reply| {
+            if is_reported.load(Ordering::Relaxed)
+                && matches!(reply.result, Ok(Response::Authorize { .. }))
+            {
+                reply.cluster_digest = Digest([1; 32]);
+            }
+        },
+    );
+    is_active
+}
+
+fn publish_update(fixture: &Fixture) {
+    let (operator, change) = (OperatorIndex::ALL[0], OperatorChange::PutNodes(Vec::new()));
+    let cluster = fixture.get_cluster().change_own_entry(&fixture.get_keys(operator), change);
+    fixture.publish_cluster(cluster.unwrap());
+}
+
+#[test]
+fn write_stops_waiting_for_a_document_that_the_operators_no_longer_name() {
+    let fixture = Fixture::new(1);
+    report_vanished_document(&fixture);
+    let (result, duration) =
+        fixture.measure(fixture.client.register("bob", PASSWORD, Default::default()));
+    result.unwrap();
+    assert!((2 * SECOND..3 * SECOND).contains(&duration), "{duration:?}");
+}
+
+#[test]
+fn write_takes_the_keys_of_a_rotation_during_its_wait() {
+    let fixture = Fixture::new(2);
+    let is_reported = report_vanished_document(&fixture);
+    let mut registration = Box::pin(fixture.client.register("bob", PASSWORD, Default::default()));
+    fixture.block_on(select(&mut registration, Box::pin(fixture.sleep(SECOND / 2))).map(drop));
+    is_reported.store(false, Ordering::Relaxed);
+    fixture.rotate_keys();
+    fixture.block_on(registration).unwrap();
+    assert_eq!(fixture.client.get_cluster().get_key_epochs(), [1; 5]);
+}
+
+/// A second download joins the first after 3 s, and shares the link with it.
+#[test]
+fn status_requests_of_a_waiting_write_do_not_restart_a_slow_download() {
+    for udp in [Udp::Open, Udp::Absent] {
+        let fixture = Fixture::new(3);
+        let (client, link) = create_monitored_client(&fixture, udp);
+        publish_update(&fixture);
+        share_link(&fixture, link, |_| 4 * SECOND);
+        let (result, duration) =
+            fixture.measure(client.register("bob", PASSWORD, Default::default()));
+        assert!(result.is_ok() && duration < 8 * SECOND, "{udp:?}: {result:?}, {duration:?}");
+    }
+}
+
+/// The round trip makes the delay before another route longer than the interval of the status requests.
+#[test]
+fn status_requests_of_a_waiting_write_do_not_keep_a_download_at_a_distant_relay_that_sheds_it() {
+    let fixture = Fixture::new(4);
+    let relay = Some(fixture.network.add_relay(RelayBehavior::Honest));
+    let client = fixture.configure_client(|it| (it.relay, it.timeout) = (relay, 3 * TIMEOUT));
+    publish_update(&fixture);
+    let scheduler = Arc::clone(&fixture.scheduler);
+    fixture.intercept_packets(move |network, transmission| {
+        let is_relayed = transmission.carrier == Carrier::Relay;
+        let edit_reply = move |reply: Option<ReplyPacket>| match reply {
+            Some(reply) if is_relayed && is_document(&reply) => {
+                Some(ReplyPacket { body: ReplyBody::Hint(Hint::RateLimited), ..reply })
+            }
+            _ => reply,
+        };
+        let delay = scheduler.sleep(1100 * MILLISECOND);
+        let reply = network.transmit_packet(transmission).map_ok(edit_reply);
+        delay.then(|()| reply).boxed()
+    });
+    let (result, duration) = fixture.measure(client.register("bob", PASSWORD, Default::default()));
+    assert!(result.is_ok() && duration < TIMEOUT, "{result:?}, {duration:?}");
+}
