@@ -26,6 +26,8 @@ pub(crate) struct Channels {
     pub carriers: Option<Arc<dyn Carriers>>,
     /// The longest so far.
     pub round_trips: PerCarrier<Option<Duration>>,
+    /// The shortest time from any request to its reply.
+    pub min_reply_duration: Option<Duration>,
 }
 
 impl Drop for Channels {

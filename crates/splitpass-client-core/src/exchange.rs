@@ -30,6 +30,8 @@ pub(super) struct Exchange {
     pub has_sent_document: [bool; OPERATOR_COUNT],
     /// Of each request that [`Self::send`] took.
     ids: Vec<(OperatorIndex, Option<RequestId>)>,
+    /// When it took them.
+    send_times: Vec<Duration>,
     replies: VecDeque<OperatorReply>,
     /// Each operator's last reply to a latest request. It is current while no request is pending.
     outcomes: [Option<Result<(), Failure>>; OPERATOR_COUNT],
@@ -58,6 +60,7 @@ impl Exchange {
             operation,
             has_sent_document: Default::default(),
             ids: Vec::new(),
+            send_times: Vec::new(),
             replies: VecDeque::new(),
             outcomes: Default::default(),
         }
@@ -71,6 +74,7 @@ impl Exchange {
     pub fn send(&mut self, operator: OperatorIndex, request: &[u8]) {
         let id = self.driver.send(&self.operation, (operator, None), request, RequestKind::Awaited);
         self.ids.push((operator, id));
+        self.send_times.push(self.get_time());
     }
 
     /// Sends a request that is never replaced and whose reply does not matter.
@@ -305,6 +309,7 @@ impl Exchange {
             self.driver.scheduler.reset_backoff(self.get_time());
         }
         let Some(index) = self.ids.iter().position(|it| it.1 == Some(id)) else { return };
+        self.operation.record_reply_duration(self.get_time() - self.send_times[index]);
         self.request_cluster_update(operator);
         if self.ids.iter().rposition(|it| it.0 == operator) == Some(index) {
             self.outcomes[operator.to_offset()] =

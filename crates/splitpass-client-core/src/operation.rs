@@ -21,6 +21,9 @@ use super::{Client, Platform};
 
 /// An expiry that is closer than this is replaced before a retry.
 const MIN_REMAINING_LIFETIME: Duration = Duration::from_secs(1);
+/// The most of a round trip that a write's first try adds to its expiry. Operators tolerate that even if
+/// the replies were only late.
+const MAX_FIRST_LEAD: Duration = Duration::from_millis(750);
 /// One each for the first search, its repetition after a concurrent refresh, and the second login of
 /// a write. Without a limit, repeated aborts or key rotations could prolong a write forever.
 const MAX_EXTENSION_COUNT: usize = 3;
@@ -53,6 +56,8 @@ pub(super) struct Operation {
     pub opening_subset: Option<OperatorSet>,
     /// Whether four operators' evaluations have rejected the password while a fifth was silent.
     pub has_four_rejections: bool,
+    /// Whether a try of this write has ended without a commit.
+    pub has_failed_try: bool,
     pub channels: Arc<Mutex<Channels>>,
     /// The device's token from its last login.
     pub priority_token: Option<PriorityToken>,
@@ -89,6 +94,7 @@ impl Operation {
             sync: false,
             opening_subset: None,
             has_four_rejections: false,
+            has_failed_try: false,
             commit_extension: Duration::ZERO,
             extension_count: 0,
             epoch_selector: EpochSelector::default(),
@@ -226,9 +232,23 @@ impl Operation {
 
     /// Returns `previous` if operators would still accept it, and otherwise a new expiry.
     pub fn select_expiry(&self, previous: Option<Timestamp>) -> Timestamp {
-        let now = self.estimate_time();
+        let now = self.estimate_arrival_time();
         let usable = now + MIN_REMAINING_LIFETIME..now + MAX_AUTHORIZATION_LIFETIME;
         previous.filter(|expiry| usable.contains(expiry)).unwrap_or(now + AUTHORIZATION_LIFETIME)
+    }
+
+    pub fn record_reply_duration(&self, duration: Duration) {
+        let shortest = &mut self.channels.lock().min_reply_duration;
+        *shortest = Some(shortest.map_or(duration, |other| other.min(duration)));
+    }
+
+    /// Returns the operators' time when a request arrives that is sent now. Their reported times were
+    /// half a round trip old, and the request takes the other half.
+    fn estimate_arrival_time(&self) -> Timestamp {
+        let has_reports = self.has_quorum_without(self.list_silent_operators());
+        let round_trip = self.channels.lock().min_reply_duration.filter(|_| has_reports);
+        let max_lead = if self.has_failed_try { Duration::MAX } else { MAX_FIRST_LEAD };
+        self.estimate_time() + round_trip.unwrap_or_default().min(max_lead)
     }
 
     /// Spares later operations the retry that a wrong wall clock cost this one, which succeeded.

@@ -299,7 +299,7 @@ impl Write<'_> {
                 return Ok(receipt);
             }
             *exposed_request = (!kind.is_by_password()).then_some(request);
-            operation.sync = true;
+            (operation.sync, operation.has_failed_try) = (true, true);
         }
     }
 

@@ -6,6 +6,7 @@ mod hints;
 mod relays;
 mod replays;
 mod routes;
+mod slow_writes;
 mod timing;
 mod update_waits;
 
