@@ -6,10 +6,13 @@
 two others looks the same whether the other two acceptors exist or not, and the brief requires it to succeed. The value must commit later, because a
 proposer that is cut off may already have told the client so. A value that no operator has accepted cannot commit after its authorization's 4 s.
 
-**A write that reached nobody.** The client can prove that only if every connection failed before its first byte. A browser does not report that, a relay's word
-is not trusted, and a [datagram](bug-kb31-writes-in-an-overload.md) gets no report. So it would cover only native clients without UDP, when all five operators vanish in the
-round trip after they authorized. It was not built. The result "may or may not take effect" is true in that case too, and if three operators return within the timeout,
-the client learns the outcome.
+Making logins wait for an undecided value does not help. If only one of a login's three operators has accepted it, that one would have to refuse while it is cut off from
+the other acceptors, and a correct password must log in at any three.
+
+**A write that reached nobody** is now `unavailable` if every connection for it failed before its first byte, and no datagram left. The native client marks such errors, and the write
+stops its requests. `write_whose_connections_all_fail_is_unavailable_and_changes_nothing` failed before that. The gain is small: it needs a native client that is limited to HTTPS or a relay.
+A browser does not say when a request failed, a relay's word is not trusted, and a lost [datagram](bug-kb31-writes-in-an-overload.md) looks like a lost reply. There the result "may or may not take
+effect" stays, and is true. `known_issue_write_whose_datagrams_are_all_lost_is_unavailable` is expected to fail.
 
 **What fell outside the argument.** Writes that [waited for a connection](bug-kb31-writes-in-an-overload.md) in an overload now arrive. And results that denied a
 [commit by replay](bug-kb45-commit-after-conflict.md) were false, and are now true.

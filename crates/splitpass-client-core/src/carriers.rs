@@ -60,7 +60,21 @@ pub trait Carriers: ThreadSafe + 'static {
     }
 }
 
-/// A request has no response. It may have been delivered, and the error may be forged.
+/// A request has no response. It may have been delivered unless the error is from
+/// [`Self::from_connect_failure`], and the error may be forged.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
 pub struct CarrierError(pub String);
+
+impl CarrierError {
+    const UNSENT_PREFIX: &str = "cannot connect: ";
+
+    /// Returns the error for a request of which no byte has left this machine, and none will.
+    pub fn from_connect_failure(cause: &str) -> Self {
+        Self([Self::UNSENT_PREFIX, cause].concat())
+    }
+
+    pub(crate) fn is_unsent(&self) -> bool {
+        self.0.starts_with(Self::UNSENT_PREFIX)
+    }
+}

@@ -46,6 +46,8 @@ pub(crate) struct Driver {
     connections: Arc<dyn Carriers>,
     next_datagram: Option<PlatformFuture<Vec<u8>>>,
     posts: Vec<Post>,
+    /// Whether a datagram or a finished post may have been delivered.
+    has_sent: bool,
     timer: Option<(Duration, PlatformFuture<()>)>,
     downloads: Downloads,
 }
@@ -85,6 +87,7 @@ impl Driver {
             socket,
             next_datagram: None,
             posts: Vec::new(),
+            has_sent: false,
             timer: None,
             downloads: Downloads::default(),
         }
@@ -224,6 +227,11 @@ impl Driver {
             && self.scheduler.list_operators(Delivery::awaits_datagram).is_empty()
     }
 
+    /// Returns whether every request so far has failed before its first byte.
+    pub fn has_sent_nothing(&self) -> bool {
+        !self.has_sent && self.posts.is_empty()
+    }
+
     /// Returns the status of an operator that has not replied.
     pub fn describe_silence(&self, operator: OperatorIndex) -> String {
         let error = self.scheduler.deliveries[operator.to_offset()].silence.error.as_ref();
@@ -244,6 +252,7 @@ impl Driver {
                     let entry = operation.get_route(packet.operator).get_operator(packet.operator);
                     let Some(node) = entry.get_node(packet.node) else { continue };
                     if carrier == Carrier::Datagram {
+                        self.has_sent = true;
                         let datagram = packet.encode(PADDED_DATAGRAM_BYTES);
                         self.socket.send_datagram(&node.client_address, &datagram);
                         self.next_datagram.get_or_insert_with(|| self.socket.receive_datagram());
@@ -297,6 +306,7 @@ impl Driver {
         post: &Post,
         response: Result<Vec<u8>, CarrierError>,
     ) {
+        self.has_sent |= !response.as_ref().is_err_and(CarrierError::is_unsent);
         let packets = response.and_then(|bytes| decode_response(post.carrier, &bytes));
         let error = packets.as_ref().err().map(|error| match post.carrier {
             Carrier::Relay => format!("the relay failed: {error}"),

@@ -362,6 +362,10 @@ impl Write<'_> {
         let mut outcome =
             collect_votes_until(&mut exchange, request, read_outcome, final_refusals, &mut votes)
                 .await;
+        // Only this request has the value. The exchange must not linger, or it could still send it.
+        if outcome.is_none() && exchange.driver.has_sent_nothing() {
+            return Err(exchange.build_unavailable_error());
+        }
         if outcome.is_none()
             && voids_evidence
             && !exchange.list_refused(Refusal::Undecided).is_empty()

@@ -96,7 +96,11 @@ impl Pool {
             Either::Left((response, _)) => response,
             Either::Right(((), response)) => response.await,
         };
-        let body = response.map_err(|error| describe_error(&error))?.into_body();
+        let body = response.map_err(|error| match describe_error(&error) {
+            CarrierError(cause) if error.is_connect() => CarrierError::from_connect_failure(&cause),
+            other => other,
+        })?;
+        let body = body.into_body();
         match self.clients.lock().entry(authority) {
             Entry::Occupied(mut entry) => entry.get_mut().0 = Instant::now(),
             Entry::Vacant(entry) if shared_client.is_none() => {

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use futures::FutureExt as _;
 use futures::channel::oneshot;
 use futures::future::{BoxFuture, pending};
+use futures::{FutureExt as _, TryFutureExt as _};
 use parking_lot::Mutex;
 use splitpass_client_core::{Carrier, CarrierError, Carriers};
 use splitpass_protocol::encoding::{decode, encode};
@@ -177,8 +177,10 @@ impl Network {
     /// Sends `transmission` once the result is polled. Duplicates and replays follow by themselves.
     pub fn transmit_packet(self: &Arc<Self>, transmission: Transmission) -> PacketFuture {
         let Transmission { destination, packet, .. } = transmission;
+        let mut is_copied = false;
         if let Some(delay) = self.sample_duplicate_delay() {
             self.replay_packet(destination, packet.clone(), delay);
+            is_copied = true;
         }
         if self.scheduler.sample_bool(self.get_conditions().replay_probability) {
             let delay = self.scheduler.sample(|rng| {
@@ -187,8 +189,14 @@ impl Network {
             for name in self.list_addressed_nodes(destination.operator) {
                 self.replay_packet(name, packet.clone(), delay);
             }
+            is_copied = true;
         }
-        Arc::clone(self).exchange_packet(destination, packet).boxed()
+        // Only a packet that has left its sender can have copies.
+        let convert_error = move |error: CarrierError| match error.0 == Self::CONNECTION_REFUSED {
+            true if !is_copied => CarrierError::from_connect_failure(&error.0),
+            _ => error,
+        };
+        Arc::clone(self).exchange_packet(destination, packet).map_err(convert_error).boxed()
     }
 
     fn replay_packet(self: &Arc<Self>, name: NodeName, packet: RequestPacket, delay: Duration) {

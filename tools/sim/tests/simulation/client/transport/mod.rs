@@ -8,6 +8,7 @@ mod replays;
 mod routes;
 mod slow_writes;
 mod timing;
+mod unsent_writes;
 mod update_waits;
 
 use futures::future::ready;
