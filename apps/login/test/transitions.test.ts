@@ -223,7 +223,9 @@ function defineTests(database: DatabaseName): void {
       const login = { ...(await deployment.prove(username, NEW_PASSWORD)), ...link };
       assert.equal((await new UserAgent(deployment).post("login", login)).email, email);
 
-      await (await deployment.createClient()).reset(username, undefined, "the thief's own", { ticket });
+      await (
+        await deployment.createClient()
+      ).reset(username, undefined, "the thief's own", { ticket });
       const proof = await deployment.prove(username, "the thief's own");
       assert.equal((await thief.agent.post("login", proof)).code, "link_required");
     });

@@ -121,7 +121,7 @@ async function changeAccount(
   const json = { result: event, subject: row.id, email: row.email };
   try {
     if (changes.is_reset_guarded) {
-      await (await openCluster(config, database)).revokeTickets(row.username);
+      await (await openCluster(config, database)).revokeTickets(account.username);
     }
     return { json, text };
   } catch (error) {
