@@ -11,7 +11,7 @@
 
 **Cost.** If all first replies are late on a fast link, an operator whose clock is 250 ms behind can refuse the first expiry.
 
-**Tests.** The two tests of round trips in `client::transport::slow_writes` failed before the fix.
+**Tests.** The two tests of round trips in `client::transport::slow_writes` failed before the fix. The reproduction, at 1.6 s, no longer shows the bug. Its change took 10 s, and its deletion 5 s.
 
 **Left.** An authorization lasts 3 s from its arrival, and the write arrives one round trip later. Above about 2.5 s it still expires. A longer lifetime would
 let an abandoned write commit later, and order tickets less exactly.
