@@ -20,7 +20,7 @@ pub struct StatusArguments {
     /// Print one JSON object
     #[arg(long)]
     json: bool,
-    /// Fail unless three operators are ready and none lacks shares
+    /// Fail unless three operators are ready and no node lacks more shares than it tolerates
     #[arg(long)]
     check: bool,
 }
