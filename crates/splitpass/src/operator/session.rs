@@ -1,5 +1,6 @@
 //! An administrator's connection to the operator's own nodes.
 
+use std::cell::Cell;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -34,6 +35,8 @@ pub(super) struct AdminSession {
     /// What the nodes held when the session began.
     pub(super) views: Vec<View>,
     client: PeerClient,
+    /// What [`Self::change_entry`] found, so that the publication does not wait for a silent node again.
+    running_node: Cell<Option<NodeAddress>>,
 }
 
 /// The documents of some nodes of each operator.
@@ -52,7 +55,8 @@ impl AdminSession {
     /// Calls [`open_directory`], and loads the administrator's certificate.
     pub(super) async fn open(path: &Path) -> Result<Self> {
         let (directory, views) = update_directory(path).await?;
-        Ok(Self { client: create_client(&directory, directory.get_cluster())?, directory, views })
+        let client = create_client(&directory, directory.get_cluster())?;
+        Ok(Self { client, directory, views, running_node: Cell::new(None) })
     }
 
     /// Trusts only the TLS roots in `cluster` from now on.
@@ -160,8 +164,10 @@ impl AdminSession {
 
     /// Signs and stores `change` to the operator's own entry, if a node can publish it.
     pub(super) async fn change_entry(&mut self, change: OperatorChange) -> Result<()> {
-        self.find_running_node().await?;
-        self.confirm_cluster().await?;
+        let (running_node, confirmation) =
+            join(self.find_running_node(), self.confirm_cluster()).await;
+        self.running_node.set(Some(running_node?));
+        confirmation?;
         self.directory.change_entry(change)
     }
 
@@ -189,8 +195,11 @@ impl AdminSession {
 
     /// One node gets `cluster` first, and so decides between two copies of the operator directory.
     async fn publish_update(&self, cluster: &Cluster) -> Result<()> {
-        let (first_node, request) =
-            (self.find_running_node().await?, build_update_request(cluster));
+        let first_node = match self.running_node.take() {
+            Some(node) => node,
+            None => self.find_running_node().await?,
+        };
+        let request = build_update_request(cluster);
         let response = self.send_request(&first_node, &request).await;
         if response.is_err()
             && let Ok(AdminResponse::Cluster(document)) =
