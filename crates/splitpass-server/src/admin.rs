@@ -264,6 +264,14 @@ async fn serve_request(
                 )
                 .into());
             }
+            if server.node.is_awaiting_shares() {
+                return Err(format!(
+                    "it lacks {} shares, so the backup would too. Keep the earlier backups. If the \
+                     shares cannot be recovered, set tolerated_missing_shares",
+                    server.node.count_shares().missing_count
+                )
+                .into());
+            }
             let store = Arc::clone(&server.store);
             tokio::task::spawn_blocking(move || store.write_backup(Path::new(&destination)))
                 .await??;

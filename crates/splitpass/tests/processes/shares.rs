@@ -115,6 +115,21 @@ fn tolerated_missing_shares_pass_the_status_check_and_still_prevent_a_replacemen
 }
 
 #[test]
+fn node_that_lacks_shares_writes_no_backup() {
+    let cluster = TestCluster::start();
+    register_uncommitted_accounts(&cluster);
+    replace_operator(&cluster, 5);
+    cluster.kill_operator(4);
+    start_without_shares(&cluster);
+    let write_backup =
+        || cluster.run_node_command(5, 1, &["backup", &cluster.build_path("backup")]);
+    write_backup().assert_error("it lacks 3 shares");
+    cluster.start_node(4, 1);
+    cluster.wait_until_ready(5, 1);
+    write_backup().assert_success();
+}
+
+#[test]
 fn a_running_node_does_not_load_the_keys_of_its_operators_successor() {
     let cluster = TestCluster::start();
     register_accounts(&cluster);
