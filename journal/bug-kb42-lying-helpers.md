@@ -18,6 +18,12 @@ requester and those two can see is then what a client would have caused by deali
 One liar is likewise indistinguishable from a client that dealt it a wrong share, and doing without it would be a recovery from three helpers.
 The next write by a current client ends the exposure, and a key rotation makes each login such a write. The tests are in `recovery::shares::faults::known_issues`.
 
-**Untried.** A model that reviewed this file named two ways to act earlier. While all five operators hold their shares, they could check them and store a commitment, which takes a pass over
-every account. Or nodes could call a credential without a commitment outdated, so that a login deals again without a rotation. Clients would have to do that only if they commit, and it does
-nothing for dormant accounts, which are the ones that need a recovery.
+**Attempt: deal again at each login, without a rotation.** Nodes asked for the refresh of a credential without a commitment by a `refresh_interval` above 1, and clients followed that. Earlier nodes never send it and
+earlier clients ignore it, so it needs no new format, keeps the limit on refreshes, and cannot loop. In the simulator, eight logins caused one refresh, and the credential had a commitment.
+
+It was not kept. The same run [lost a recovery code](bug-kb08-code-lost-after-another-device-writes.md) that an earlier client had stored and not yet shown, because that backup is under the export key of the replaced
+credential. Without the change the code survived. So an upgrade alone would lose data with no fault but an interrupted write, to protect against two malicious operators during a replacement. A rotation has the same effect, but
+operators choose its time. The change also does nothing for dormant accounts.
+
+**Not built.** While all five operators hold their shares, they could check them and store a commitment beside the record. One liar can block that check, since it looks like a client's bad dealing. So it would protect only against
+operators that turn malicious later, and it needs a new protocol over every account. [Copies](bug-kb04-three-lost-disks-without-old-keys.md) now spare a lost disk the helpers if one of them blocks the recovery. They do not help a replaced operator.

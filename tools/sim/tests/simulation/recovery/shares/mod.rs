@@ -4,6 +4,7 @@ mod commitments;
 mod copies;
 mod erasure;
 mod faults;
+mod known_issues;
 mod readiness;
 mod secrecy;
 
