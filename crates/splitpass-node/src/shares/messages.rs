@@ -148,3 +148,14 @@ pub enum Holding {
     /// An unverified share of a credential without a commitment.
     UnverifiedShare,
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn message_fixtures_are_unchanged() {
+        splitpass_fixtures::check_encoding::<PeerRequest>("version-6/peer-request-shares");
+        splitpass_fixtures::check_encoding::<PeerResponse>("version-6/peer-response-shares");
+    }
+}
