@@ -13,4 +13,5 @@ samples. The only test required a millisecond of a real round trip, which a busy
 
 **What remains.** A read that takes longer than the millisecond shows its excess. A first evaluation is padded after its sync and not before, because a delay
 there would move all evaluations out of the overload control's passes; an account gives only its guess limit of such samples. A request's effect on concurrent
-ones cannot be padded. None of these was measured, and none has a test, because the simulator has no processor time.
+ones cannot be padded. None of these was measured. No fixed padding covers a read of unbounded length, and
+`known_issue_read_that_is_longer_than_the_padding_hides_whether_the_account_exists` shows that with a slow simulated read. The other two have no test, because the simulator has no processor time.

@@ -36,6 +36,8 @@ struct State {
     /// For each unsynced batch, the time of its write and the mutations that undo it.
     unsynced_batches: VecDeque<(Duration, Vec<Mutation>)>,
     sync_latency: Duration,
+    /// How long a read of an existing row of [`Table::Logins`] blocks.
+    login_read_latency: Duration,
     is_failing: bool,
     is_detached: bool,
 }
@@ -50,6 +52,7 @@ impl Disk {
             image,
             unsynced_batches: VecDeque::new(),
             sync_latency: Self::DEFAULT_SYNC_LATENCY,
+            login_read_latency: Duration::ZERO,
             is_failing: false,
             is_detached: false,
         };
@@ -59,6 +62,11 @@ impl Disk {
     /// Sets the longest time that a sync takes.
     pub fn set_sync_latency(&self, sync_latency: Duration) {
         self.state.lock().sync_latency = sync_latency;
+    }
+
+    /// Makes each read of an existing row of [`Table::Logins`] block the simulation for `latency`.
+    pub fn set_login_read_latency(&self, latency: Duration) {
+        self.state.lock().login_read_latency = latency;
     }
 
     /// Makes writes and syncs fail, as on a full disk, or succeed again.
@@ -174,9 +182,14 @@ impl State {
 
 impl Store for Disk {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
-        let image = &self.state.lock().image;
+        let State { image, login_read_latency, .. } = &*self.state.lock();
         match image.rows.get(&(table, key.to_vec())) {
-            Some(value) => Ok(Some(value.clone())),
+            Some(value) => {
+                if table == Table::Logins && !login_read_latency.is_zero() {
+                    self.scheduler.block_for(*login_read_latency);
+                }
+                Ok(Some(value.clone()))
+            }
             None => image.check_undamaged(table, key, key).map(|()| None),
         }
     }

@@ -71,6 +71,11 @@ impl Scheduler {
         self.state.lock().now
     }
 
+    /// Lets `duration` pass while no task runs, as in a blocking call.
+    pub(crate) fn block_for(&self, duration: Duration) {
+        self.state.lock().now += duration;
+    }
+
     /// Calls `sample` with the simulation's random number generator.
     pub fn sample<T>(&self, sample: impl FnOnce(&mut ChaCha8Rng) -> T) -> T {
         sample(&mut self.rng.lock())
@@ -175,7 +180,7 @@ impl Scheduler {
             let mut state = self.state.lock();
             let ((deadline, _), timer) =
                 state.timers.pop_first().expect("deadlock: no task or timer is pending");
-            state.now = deadline;
+            state.now = state.now.max(deadline);
             drop(state);
             timer.wake();
         }

@@ -66,3 +66,30 @@ fn each_read_of_a_start_with_sync_is_padded() {
         count_paddings(&fixture, &Request::Reserve(request), Duration::ZERO);
     assert_eq!((result.is_ok(), padding_count), (true, 4));
 }
+
+/// Returns how much longer a reservation takes for a registered account than for an unknown one.
+fn measure_excess(seed: u64, read_latency: Duration) -> Duration {
+    let fixture = create_fixture(seed);
+    fixture.simulation.get_disk(ALL[0].into()).set_login_read_latency(read_latency);
+    let request = fixture.prepare_guess("wrong").request;
+    let mut unknown_request = request.clone();
+    unknown_request.account.0[31] ^= 1;
+    let [duration, unknown_duration] = [request, unknown_request].map(|request| {
+        let start_time = fixture.get_time();
+        fixture.send(ALL[0], &Request::Reserve(request)).expect("the reservation succeeds");
+        fixture.get_time() - start_time
+    });
+    duration.saturating_sub(unknown_duration)
+}
+
+#[test]
+fn read_that_is_shorter_than_the_padding_hides_whether_the_account_exists() {
+    assert!(measure_excess(3, PADDED_DURATION / 2) < PADDED_DURATION / 4);
+}
+
+#[test]
+#[should_panic(expected = "the delay shows that the account exists")]
+fn known_issue_read_that_is_longer_than_the_padding_hides_whether_the_account_exists() {
+    let excess = measure_excess(3, 2 * PADDED_DURATION);
+    assert!(excess < PADDED_DURATION / 4, "the delay shows that the account exists");
+}
