@@ -30,3 +30,13 @@ One signature per operator and profile index would also have prevented the secon
 **Tests.** `of_two_simultaneous_applies_exactly_one_succeeds`, `nodes_and_directories_follow_the_proposal_that_three_operators_hold` and
 `a_rotation_in_two_copies_of_a_directory_forks_no_chain` failed before the first fix. `nodes_agree_on_one_of_three_simultaneous_proposals`,
 `password_that_is_set_beside_two_competing_argon2_profiles_logs_in` and `nodes_that_two_copies_of_a_directory_have_added_fork_no_chain` failed before the later ones. There is no reproduction script.
+
+## What stays open
+
+**Two proposals with two holders each, and one operator down.** That operator may hold either one. `apply` has then reported success, and clients may have set passwords under its Argon2 profile. The four
+cannot tell which, so they must wait. Requiring four holders would decide it, but any three operators must suffice for an update. A split of 2, 1 and 1 could be decided, which was not built.
+`known_issue_four_operators_agree_on_one_of_two_simultaneous_proposals` shows the first.
+
+**Two new nodes that reach different peers.** Both updates are signed before any node sees either, and one peer that takes an update spreads it. A reservation at three peers was designed, and not built. If it expires,
+a node that reached one peer just before a partition still forks the chain. If it does not, a split of 2 and 2 blocks the operator until its replacement, as the fork does. Only a further
+consensus protocol avoids both. `known_issue_nodes_of_two_directories_that_reach_different_peers_fork_no_chain` shows it.

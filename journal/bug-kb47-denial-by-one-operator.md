@@ -14,6 +14,9 @@
 protected the last copy. A lost account is worse than a delayed first start, so such a peer counts as having data, and a malicious one can still veto by
 refusing (`known_issue_peer_that_refuses_to_show_a_record_vetoes_no_first_start`). Blocking it ends the veto.
 
+**Why it stays.** The four see the same messages from a liar as from the holder of the last copy whose link fails after one reply, so any timeout abandons that copy. The veto also gives
+an operator nothing new: a cluster is created only if all five contribute to its setup.
+
 **Cost.** A new peer request. A peer that holds only undecided writes of a partition no longer stops four nodes that were wrongly initialized.
 
 **Test.** `peer_that_claims_data_without_a_certified_record_vetoes_no_first_start` failed before. `one_peer_with_data_outweighs_three_that_are_declared_new` still passes.
@@ -31,7 +34,8 @@ The last signer shows two operators the update, and the other two its retirement
 
 **Attempt.** [Accepting a retired key for 60 s](bug-operator-08-replacement-beside-retirement.md) ends such a split, and was undone. The two that refuse the update cannot tell its holders
 from two liars with a stolen, retired key. A further update still reunites them. `known_issue_replacement_that_overlaps_a_signers_retirement_reaches_all_nodes`
-shows such a split, with a replacement.
+shows such a split with a replacement, and `known_issue_last_signer_that_shows_two_operators_its_retirement_splits_no_settings` with settings.
+Making the two holders give the update up fails too: with the signer they are three, so `apply` may have reported it as published.
 
 ## It mints priority tokens (open)
 

@@ -69,26 +69,44 @@ fn replacement_under_a_key_that_was_just_retired_is_refused() {
 }
 
 /// Each node's file comes from its own copy of the directory of operator 2, whose only node is down.
+fn start_nodes_of_two_directories(simulation: &Simulation, delay: std::time::Duration) {
+    let (cluster, operator) = (simulation.get_cluster(), get_operator(2));
+    simulation.crash(get_name(2));
+    for id in [2, 3] {
+        let address = format!("node-{id}.example:443");
+        let node =
+            NodeAddress { id: NodeId(id), client_address: address.clone(), peer_address: address };
+        let change = OperatorChange::PutNodes(vec![node]);
+        let branch = cluster.change_own_entry(&simulation.get_keys(operator), change).unwrap();
+        simulation.set_cluster(Arc::new(branch));
+        simulation.start(NodeName::new(2, id));
+        simulation.advance_time(delay);
+    }
+    simulation.advance_time(10 * SECOND);
+}
+
+#[test]
+#[should_panic(expected = "two new nodes have forked their operator's chain")]
+fn known_issue_nodes_of_two_directories_that_reach_different_peers_fork_no_chain() {
+    let simulation = Simulation::new(8);
+    let side = [get_name(1), NodeName::new(2, 2)];
+    crate::support::drop_peer_requests(&simulation, move |sender, receiver, _| {
+        side.contains(&sender) != side.contains(&receiver)
+    });
+    start_nodes_of_two_directories(&simulation, Default::default());
+    simulation.network.clear_interceptor();
+    simulation.advance_time(10 * SECOND);
+    let cluster = simulation.get_node(get_name(3)).get_cluster();
+    let is_forked = cluster.get_operator(get_operator(2)).is_forked();
+    assert!(!is_forked, "two new nodes have forked their operator's chain");
+}
+
 #[test]
 fn nodes_that_two_copies_of_a_directory_have_added_fork_no_chain() {
     for (seed, delay) in (2..).zip([0, 0, 0, 5].map(|seconds| seconds * SECOND)) {
         let simulation = Simulation::new(seed);
-        let (cluster, operator) = (simulation.get_cluster(), get_operator(2));
-        simulation.crash(get_name(2));
-        for id in [2, 3] {
-            let address = format!("node-{id}.example:443");
-            let node = NodeAddress {
-                id: NodeId(id),
-                client_address: address.clone(),
-                peer_address: address,
-            };
-            let change = OperatorChange::PutNodes(vec![node]);
-            let branch = cluster.change_own_entry(&simulation.get_keys(operator), change).unwrap();
-            simulation.set_cluster(Arc::new(branch));
-            simulation.start(NodeName::new(2, id));
-            simulation.advance_time(delay);
-        }
-        simulation.advance_time(10 * SECOND);
+        let operator = get_operator(2);
+        start_nodes_of_two_directories(&simulation, delay);
         let clusters = [1, 3, 4, 5].map(|it| simulation.get_node(get_name(it)).get_cluster());
         for cluster in &clusters {
             assert!(!cluster.get_operator(operator).is_forked());

@@ -102,3 +102,47 @@ fn password_that_is_set_beside_two_competing_argon2_profiles_logs_in() {
     let login = client.login(&username, OLD_PASSWORD, &request, Default::default());
     assert_eq!(get_code(simulation.block_on(login)), "ok");
 }
+
+/// The stopped operator may hold either proposal, which `apply` has then reported as published.
+#[test]
+#[should_panic(expected = "two proposals split the nodes while one operator is down")]
+fn known_issue_four_operators_agree_on_one_of_two_simultaneous_proposals() {
+    let simulation = Simulation::new(3);
+    simulation.crash(get_name(5));
+    let branches = [2, 3].map(|iterations| sign_argon2_profile(&simulation, iterations));
+    for (operator, index) in (1..).zip([0, 0, 1, 1]) {
+        give_cluster(&simulation, get_name(operator), &branches[index]);
+    }
+    simulation.advance_time(MINUTE);
+    assert!(
+        have_four_operators_one_cluster(&simulation),
+        "two proposals split the nodes while one operator is down"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a signer's retirement splits the settings")]
+fn known_issue_last_signer_that_shows_two_operators_its_retirement_splits_no_settings() {
+    let simulation = Simulation::new(4);
+    simulation.crash(get_name(5));
+    let cluster = simulation.get_cluster();
+    let settings = Settings { guess_limit: 9, ..cluster.get_settings().clone() };
+    let update = cluster.propose_settings(settings);
+    let sign = |signer| simulation.get_keys(get_operator(signer)).sign(&cluster, &update);
+    let signatures = [1, 2, 5].map(sign).into();
+    let updated = cluster.append_settings_update(SignedUpdate { update, signatures }).unwrap();
+    let [.., retired] = simulation.prepare_rotation(get_operator(5));
+    for (operator, cluster) in (1..).zip([&updated, &updated, &retired, &retired]) {
+        give_cluster(&simulation, get_name(operator), cluster);
+    }
+    simulation.advance_time(MINUTE);
+    assert!(
+        have_four_operators_one_cluster(&simulation),
+        "a signer's retirement splits the settings"
+    );
+}
+
+fn have_four_operators_one_cluster(simulation: &Simulation) -> bool {
+    let get_digest = |operator| *simulation.get_node(get_name(operator)).get_cluster().get_digest();
+    (2..=4).all(|operator| get_digest(operator) == get_digest(1))
+}
