@@ -15,8 +15,24 @@ records, so the lost writes are the first that it gets.
 
 **Test.** `node_that_lost_seconds_revives_no_password_beside_an_informed_peer` failed before the fix. The simulator cannot restore a snapshot of memory, so that case has no test.
 
-**Not fixed.** The attempts and undecided votes of those seconds stay lost. A takeover at every start would restore them, but a restart must not need three peers. A model that reviewed this
-file named a fix for some cases, which is untried: a fetched record whose certificate has the node's own vote proves the rollback if the store lacks that vote, and could start a takeover.
+## The votes and attempts of those seconds: fixed if the node voted
+
+**Symptom.** The node above had the records again, but answered eight more guesses.
+
+**Fix**, which a model proposed in a review. A certificate with the node's own vote, which its store lacks, proves the rollback. The node stores that proof, and takes over its partitions once three
+peers can be the sources. It serves until then, so three nodes that one power loss rolls back need not accept a loss.
+
+**What failed.** The first version took any such certificate as a proof. Records that a test forged with the node's key then started a takeover, during which a record under retired keys raised
+no alarm. Now only a vote from before the node's start or suspension counts, and none under a retired key.
+
+**Cost.** A new row, and a takeover after such a rollback.
+
+**Tests.** `node_that_lost_a_vote_serves_until_a_takeover_can_restore_its_attempts` differs only by one registration from the expected failure below.
+`three_nodes_that_lost_a_vote_at_once_all_take_over_without_accepting_a_loss` covers the wait.
+
+**Open, if no write was decided with the node's vote in those seconds.** Peers keep no sign of who else evaluated an attempt, so they look the same as after a crash just before
+those attempts. Only copying their attempts at every start would count them. Each restart would then throttle early, as a rebuild does, and need three peers to be complete. Holding every reply until a peer has the
+node's log position would add a round trip between operators to each login. `known_issue_node_that_lost_seconds_without_a_vote_keeps_its_attempts` shows it.
 
 ## No informed peer: no fix
 

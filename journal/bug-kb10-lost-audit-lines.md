@@ -21,8 +21,16 @@ Every other line was still lost at first: starts, updates, takeovers and clock s
 `line_of_a_write_that_a_full_queue_drops_is_written_when_the_log_recovers` failed before, and so did `lines_that_record_no_write_survive_a_crash_too`, as an expected failure. The simulator has no audit log, and does not run
 this code.
 
-**Still open.** The row of a line that records no write follows its action in the store's log. A crash in the one commit between them loses the line, and so does a crash while
-both the store and the audit log fail. Putting the row into its action's batch, as for writes, would close the first case for actions that change the store. That is untried.
+## Lines beside their actions
 
-The line of an approval, a reset's authorization or an administrative request precedes its action, and a second line reports a failure. A
-crash between the two leaves the first alone. The other order would allow an action with no line, and no order makes two files atomic.
+**Symptom.** A crash one batch after an update of `cluster.json` or a takeover kept it and lost its line. A crash one batch before an approval kept "approved a reset" without the approval.
+
+**Fix.** The row of those three lines is in the batch of its action, and the line is written once that is durable. A line that states a finding, such as a fence or a write under a retired key,
+precedes the batch that acts on it. The replies to administrative requests and to a peer's share recovery wait until their lines' rows are durable.
+
+**Cost.** A new row in format 6, and one more sync before those replies.
+
+**Tests.** The three tests in `audit_log::atomicity` restart a node on each prefix of its log around the action, and failed before. The reordered lines and the replies' wait have no test.
+
+**What no log can do.** "administrative request" and "authorized a reset" are written before the node acts or replies, and stay true if it then crashes: it received the one, and
+decided the other. A line cannot be atomic with a message, and the other order would allow an action with no line. A line is lost if the node crashes while both the store and the audit log fail.

@@ -164,6 +164,7 @@ pub(crate) async fn handle_admin_request(
 ) -> Vec<u8> {
     let action = request.as_ref().map_or(Some("invalid"), AdminRequest::get_audited_action);
     let emit_event = || tracing::info!(target: "audit", action, %address, "administrative request");
+    let is_reload = matches!(request, Ok(AdminRequest::Reload));
     let serve = async {
         match (&request, action) {
             // A reload is how an administrator repairs the audit log.
@@ -176,6 +177,10 @@ pub(crate) async fn handle_admin_request(
     let result = serve.await.map_err(|error| error.to_string());
     if let (Some(action), Err(error)) = (action, &result) {
         tracing::info!(target: "audit", action, %address, error, "administrative request failed");
+    }
+    // A reload must not wait for a disk that has stalled.
+    if action.is_some() && !is_reload {
+        server.node.persist_audit_lines().await;
     }
     encode(&result)
 }

@@ -12,6 +12,7 @@ use splitpass_protocol::{OperatorIndex, Partition};
 
 use super::{PeerRequest, PeerResponse, call, introduction};
 use crate::peer::build_variant_error;
+use crate::records::{AuditEvent, StagedEvent};
 use crate::{Node, PeerError};
 
 const CLUSTER_KEY: &[u8] = b"recovery/cluster";
@@ -109,10 +110,7 @@ impl Node {
             Refusal::InvalidRequest(format!("cluster.json is not accepted: {error}"))
         })?;
         if let Some(merged) = merged {
-            let mut batch = WriteBatch::default();
-            batch.put(Table::Metadata, CLUSTER_KEY, merged.get_document());
-            self.store.write(batch)?;
-            log_update(&merged);
+            store_update(self, &merged)?;
             *self.cluster.write() = Arc::new(merged);
         }
         Ok(())
@@ -129,20 +127,27 @@ pub(crate) fn rewrite_cluster(node: &Node) -> Result<(), StoreError> {
 
 /// Stores and logs the updates that the node has only from the configured file.
 pub(crate) fn record_configured_updates(node: &Node) -> Result<(), StoreError> {
+    let _update_guard = node.ownership.membership.update_lock.lock();
     let cluster = node.get_cluster();
     let is_stored = match node.store.read::<ClusterDocument>(Table::Metadata, CLUSTER_KEY)? {
         Some(stored) => stored == *cluster.get_document(),
         None => cluster.get_revision() == 0,
     };
     if !is_stored {
-        rewrite_cluster(node)?;
-        log_update(&cluster);
+        store_update(node, &cluster)?;
     }
     Ok(())
 }
 
-fn log_update(cluster: &Cluster) {
-    tracing::info!(target: "audit", revision = cluster.get_revision(), "cluster.json updated");
+/// Stores and logs `cluster`. The caller holds the lock of updates.
+fn store_update(node: &Node, cluster: &Cluster) -> Result<(), StoreError> {
+    let mut batch = WriteBatch::default();
+    batch.put(Table::Metadata, CLUSTER_KEY, cluster.get_document());
+    let event = AuditEvent::ClusterUpdate { revision: cluster.get_revision() };
+    let event = StagedEvent::new(node, event, &mut batch);
+    node.store.write(batch)?;
+    event.emit_when_durable(node);
+    Ok(())
 }
 
 /// Returns the `configured` `cluster.json` of a node of `operator`, with the updates that `store` holds.

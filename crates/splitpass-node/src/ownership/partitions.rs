@@ -327,15 +327,23 @@ impl PartitionGuard<'_> {
     /// partition becomes complete only in both.
     pub(crate) fn set_data_state(&mut self, data: DataState) -> Result<(), StoreError> {
         self.state.is_dirty |= self.state.fenced_epoch.take().is_some();
-        if self.state.row.data == data {
-            return self.write_if_dirty();
+        match data {
+            _ if self.state.row.data == data => self.write_if_dirty(),
+            DataState::Complete => self.set_complete(WriteBatch::default()),
+            _ => self.replace_row(PartitionRow { data, claims: self.state.row.claims.clone() }),
         }
-        let row = PartitionRow { data, claims: self.state.row.claims.clone() };
-        if data == DataState::Complete {
-            write_row(&*self.node.store, self.partition, &row, None)?;
-            self.state.serving_start = self.node.environment.get_monotonic_time();
-        }
-        self.replace_row(row)
+    }
+
+    /// Makes the partition complete, atomically with the changes in `batch`.
+    pub(crate) fn set_complete(&mut self, mut batch: WriteBatch) -> Result<(), StoreError> {
+        self.state.is_dirty |= self.state.fenced_epoch.take().is_some();
+        let row = PartitionRow { data: DataState::Complete, claims: self.state.row.claims.clone() };
+        put_row(&mut batch, self.partition, &row, None);
+        self.node.store.write(batch)?;
+        self.state.serving_start = self.node.environment.get_monotonic_time();
+        self.node.ownership.partitions.get_slot(self.partition).set_row(&mut self.state, row);
+        self.state.is_dirty = false;
+        Ok(())
     }
 
     /// Writes the row again if the store refused it.
@@ -448,12 +456,21 @@ fn write_row(
     fenced_epoch: Option<u32>,
 ) -> Result<(), StoreError> {
     let mut batch = WriteBatch::default();
+    put_row(&mut batch, partition, row, fenced_epoch);
+    store.write(batch).map(drop)
+}
+
+fn put_row(
+    batch: &mut WriteBatch,
+    partition: Partition,
+    row: &PartitionRow,
+    fenced_epoch: Option<u32>,
+) {
     batch.put(Table::Metadata, &build_row_key(partition), row);
     match fenced_epoch {
         Some(epoch) => batch.put(Table::Metadata, &build_fence_key(partition), &epoch),
         None => batch.delete(Table::Metadata, &build_fence_key(partition)),
     };
-    store.write(batch).map(drop)
 }
 
 fn build_fence_key(partition: Partition) -> Vec<u8> {

@@ -12,13 +12,13 @@ use splitpass_protocol::cluster::KeyPolicy;
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::statement::OperatorSignature;
 use splitpass_protocol::store::{LogPosition, Store, StoreError, Table, WriteBatch};
-use splitpass_protocol::{NodeId, OperatorIndex, implement_signable};
+use splitpass_protocol::{NodeId, OperatorIndex, Timestamp, implement_signable};
 
 use super::PartitionRange;
 use super::clock::{CLOCK_KEY, CLOCK_STORE_INTERVAL, LAST_JUMP_KEY};
 use super::partitions::{DataState, iter_partitions};
 use super::time_ranges::TIME_RANGES_KEY;
-use crate::takeover::{new_cluster, succession};
+use crate::takeover::{lost_votes, new_cluster, succession};
 use crate::{Environment, Node, NodeParameters};
 
 const RUNS_KEY: &[u8] = b"recovery/runs";
@@ -75,6 +75,8 @@ struct ArchivedRun {
 
 pub(crate) struct Positions {
     runs: Mutex<RunLog>,
+    /// The wall time at which the current run began.
+    run_start: Mutex<Timestamp>,
     checkpoint: Mutex<Checkpoint>,
     /// Batches of clocks and of peers' positions. They need no new signature, so an idle cluster
     /// stops signing and writing.
@@ -131,12 +133,17 @@ impl Positions {
         let runs: RunLog = parameters.store.read(Table::Metadata, RUNS_KEY)?.unwrap_or_default();
         Ok(Self {
             runs: Mutex::new(runs.begin_run(&*parameters.store, &parameters.environment)?),
+            run_start: Mutex::new(parameters.environment.get_wall_time()),
             checkpoint: Mutex::default(),
             bookkeeping_batch_count: AtomicU64::new(0),
             is_clock_changed: AtomicBool::new(true),
             is_store_failing: AtomicBool::new(false),
             rollback_count: AtomicU64::new(0),
         })
+    }
+
+    pub(crate) fn get_run_start(&self) -> Timestamp {
+        *self.run_start.lock()
     }
 
     pub(crate) fn get_signed_position(&self) -> Option<SignedPosition> {
@@ -159,6 +166,7 @@ impl Positions {
 
 /// Ends the current run, because the machine may have resumed from a snapshot of its memory.
 pub(crate) fn begin_run(node: &Node) -> Result<(), StoreError> {
+    *node.ownership.positions.run_start.lock() = node.environment.get_wall_time();
     let mut runs = node.ownership.positions.runs.lock();
     *runs = runs.begin_run(&*node.store, &node.environment)?;
     Ok(())
@@ -291,6 +299,7 @@ pub(crate) fn check_position(node: &Node, signed: &SignedPosition) -> bool {
             guard.set_data_state(DataState::Incomplete).ok();
         }
     }
+    lost_votes::delete_proof(&*node.store).ok();
     false
 }
 

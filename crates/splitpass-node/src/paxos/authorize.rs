@@ -20,7 +20,7 @@ use splitpass_protocol::{AccountId, Timestamp};
 
 use crate::pending_resets::Precedence;
 use crate::records::signatures::sign_statement;
-use crate::records::{History, LoginCredential, LoginRecord};
+use crate::records::{AuditEvent, History, LoginCredential, LoginRecord, StagedEvent};
 use crate::takeover::{self, ApprovalCopy, ExportedApproval};
 use crate::tickets::{WriteTerms, is_future_dated, is_signed_by};
 use crate::{Node, repair};
@@ -221,20 +221,16 @@ impl Node {
             Refusal::InvalidRequest(format!("account {account} is not registered"))
         })?;
         let (generation, recovery_key) = (live.generation, Some(live.recovery_key));
-        let emit_event = || {
-            tracing::info!(
-                target: "audit",
-                %account, %reset_key, generation, expiry_ms = expiry.0, "approved a reset"
-            );
-        };
-        self.environment.write_audit_event(&emit_event).await?;
         let approval = Approval { reset_key, generation, expiry, recovery_key };
         let (epochs, issued_at, earlier, position) = {
             let guard = self.lock_account(&account);
             let (epochs, mut batch) = (guard.check_serving()?, WriteBatch::default());
             let earlier: Option<Approval> = self.store.read(Table::Approvals, &account.0)?;
             batch.put(Table::Approvals, &account.0, &approval);
+            let event = AuditEvent::ResetApproval { account, reset_key, generation, expiry };
+            let event = StagedEvent::new(self, event, &mut batch);
             let position = self.store.write(batch)?;
+            event.emit_when_durable(self);
             (epochs, self.get_time(), earlier, position)
         };
         self.store.flush().await?;

@@ -18,6 +18,7 @@ use super::storage::{RecordBatch, RecordRow, read_version};
 use super::{AcceptorState, History, LoginRecord, ProviderWrites, Record, SignatureChecks};
 use crate::Node;
 use crate::ownership::partitions::DataState;
+use crate::takeover::lost_votes;
 
 /// Records adopted between two yields: about a millisecond of work, in whole verification batches.
 const CHUNK_SIZE: usize = 8;
@@ -170,6 +171,11 @@ fn store_records(
             changes.batch.delete(Table::Approvals, &account.0);
         }
         let undecided = AcceptorState::read(node, account)?;
+        let votes = record.list_votes(version.digest);
+        for vote in votes.iter().flatten().filter(|_| is_complete) {
+            let stored = (held_version, undecided.as_ref());
+            lost_votes::check_vote(node, vote, guard.get_epochs(), stored, &mut changes.batch);
+        }
         if undecided.is_some_and(|state| state.get_instance() < record.get_next_instance()) {
             changes.batch.delete(Table::Instances, &account.0);
         }
@@ -177,7 +183,7 @@ fn store_records(
             changes.feed_entries.push((*account, version));
         }
         if is_complete && held_version.is_none_or(|held| held.digest != version.digest) {
-            let [write_vote, _] = record.list_votes(version.digest);
+            let [write_vote, _] = votes;
             new_writes.extend(write_vote);
         }
         if held.is_some() {
@@ -190,13 +196,14 @@ fn store_records(
         }
         adopted.push(record);
     }
+    // These lines precede the records in the store's log, so that no crash keeps only the records.
+    for Certified { statement, signatures } in new_writes {
+        report_retired_signatures(node, &statement.instance.account, &statement, &signatures);
+    }
     audit_lines.add_row(node, &mut changes.batch);
     changes.commit()?;
     drop(guard);
 
-    for Certified { statement, signatures } in new_writes {
-        report_retired_signatures(node, &statement.instance.account, &statement, &signatures);
-    }
     let counters = &node.records.counters;
     counters.adopted_count.fetch_add(adopted.len() as u64, Ordering::Relaxed);
     for Record { account, state, .. } in conflicting {

@@ -3,8 +3,10 @@
 //! A node cannot refuse a decision, an update or a start, so those lines cannot wait for the audit log.
 //! A crash or a full queue may lose one, and it is then written again from its row.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
@@ -13,22 +15,30 @@ use splitpass_protocol::account::WriteKind;
 use splitpass_protocol::encoding::decode;
 use splitpass_protocol::store::{StoreError, Table, WriteBatch};
 
-use super::Record;
+use super::{AuditEvent, Record};
 use crate::{Node, NodeParameters};
 
 /// The first byte of the rows' keys in [`Table::Feed`]. No sequence number of the feed begins with it.
 const KEY_PREFIX: u8 = 0xff;
-/// Ends the key of a row that holds the text of one line. The others hold decisions.
+/// The length of the key of a row that holds decisions. The other rows' keys have a suffix.
+const KEY_BYTES: usize = 17;
+/// Ends the key of a row that holds the text of one line.
 const TEXT_SUFFIX: u8 = 1;
+/// Ends the key of a row that holds an [`AuditEvent`].
+const EVENT_SUFFIX: u8 = 2;
+/// How long the line of an event waits after a failed sync of the store.
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// The rows that are repeated between two syncs of the audit log.
 const PAGE_SIZE: usize = 512;
+
+type SequencedKey = (u64, Vec<u8>);
 
 pub(crate) struct Backlog {
     /// The log position at which this process started, which orders its keys after all earlier ones.
     start_position: u64,
     next_sequence: AtomicU64,
     /// The sequence numbers and keys of the rows whose lines were emitted since the last round began.
-    emitted: Mutex<Vec<(u64, Vec<u8>)>>,
+    emitted: Arc<Mutex<Vec<SequencedKey>>>,
     losses: futures::lock::Mutex<Losses>,
 }
 
@@ -45,6 +55,14 @@ struct Losses {
 pub(super) struct AuditLines {
     lines: Vec<Line>,
     sequence: Option<u64>,
+}
+
+/// An event whose row is in a batch that has yet to be written.
+#[must_use]
+pub(crate) struct StagedEvent {
+    event: AuditEvent,
+    /// `None` without an audit log.
+    key: Option<SequencedKey>,
 }
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -65,7 +83,7 @@ impl Backlog {
         Self {
             start_position: parameters.store.get_written_position().0,
             next_sequence: AtomicU64::new(1),
-            emitted: Mutex::default(),
+            emitted: Arc::default(),
             losses: Default::default(),
         }
     }
@@ -74,8 +92,8 @@ impl Backlog {
         [&[KEY_PREFIX][..], &self.start_position.to_be_bytes(), &sequence.to_be_bytes()].concat()
     }
 
-    fn build_text_key(&self, sequence: u64) -> Vec<u8> {
-        [self.build_key(sequence), vec![TEXT_SUFFIX]].concat()
+    fn build_key_with(&self, sequence: u64, suffix: u8) -> Vec<u8> {
+        [self.build_key(sequence), vec![suffix]].concat()
     }
 }
 
@@ -112,6 +130,36 @@ impl AuditLines {
     }
 }
 
+impl StagedEvent {
+    /// Adds the row of `event` to `batch`, which has the change that it records.
+    pub(crate) fn new(node: &Node, event: AuditEvent, batch: &mut WriteBatch) -> Self {
+        let backlog = &node.records.audit_backlog;
+        let key = node.environment.has_audit_log().then(|| {
+            let sequence = backlog.next_sequence.fetch_add(1, SeqCst);
+            let key = backlog.build_key_with(sequence, EVENT_SUFFIX);
+            batch.put(Table::Feed, &key, &event);
+            (sequence, key)
+        });
+        Self { event, key }
+    }
+
+    /// Emits the line once the batch, which is written, is durable.
+    pub(crate) fn emit_when_durable(self, node: &Node) {
+        let Self { event, key } = self;
+        let Some(key) = key else { return event.emit(None) };
+        let (store, environment) = (Arc::clone(&node.store), Arc::clone(&node.environment));
+        let (position, emitted) =
+            (store.get_written_position(), Arc::clone(&node.records.audit_backlog.emitted));
+        node.environment.spawn(Box::pin(async move {
+            while store.wait_until_durable(position).await.is_err() {
+                environment.sleep(RETRY_INTERVAL).await;
+            }
+            event.emit(None);
+            emitted.lock().push(key);
+        }));
+    }
+}
+
 impl Line {
     fn emit(&self, is_repeated: Option<bool>) {
         let Self { account, version, outcome } = self;
@@ -131,11 +179,20 @@ impl Node {
     pub fn retain_audit_line(&self, line: &str, emit_line: impl FnOnce()) {
         let backlog = &self.records.audit_backlog;
         let sequence = backlog.next_sequence.fetch_add(1, SeqCst);
-        let (key, mut batch) = (backlog.build_text_key(sequence), WriteBatch::default());
+        let (key, mut batch) =
+            (backlog.build_key_with(sequence, TEXT_SUFFIX), WriteBatch::default());
         batch.put(Table::Feed, &key, &line);
         let is_stored = self.store.write(batch).is_ok();
         emit_line();
         backlog.emitted.lock().extend(is_stored.then_some((sequence, key)));
+    }
+
+    /// Completes once no crash can lose a line that was emitted, or the store fails. A reply that such a
+    /// line records waits for this.
+    pub async fn persist_audit_lines(&self) {
+        if self.environment.has_audit_log() {
+            self.store.flush().await.ok();
+        }
     }
 
     /// Repeats some of the audit lines that may be lost, and deletes the rows of those that are
@@ -153,13 +210,14 @@ impl Node {
         let mut losses = backlog.losses.lock().await;
         // Lines whose rows cannot be deleted would be repeated in every round.
         self.store.check_writable()?;
-        let last_key = backlog.build_text_key(losses.end_sequence);
+        let last_key = backlog.build_key_with(losses.end_sequence, u8::MAX);
         let rows = self.store.scan(Table::Feed, &[KEY_PREFIX], &last_key, PAGE_SIZE)?;
         let mut batch = WriteBatch::default();
         for (key, value) in &rows {
-            match key.len() == last_key.len() {
-                true => repeat_line(&decode::<String>(value)?),
-                false => decode::<Vec<Line>>(value)?.iter().for_each(|line| line.emit(Some(true))),
+            match key.get(KEY_BYTES) {
+                Some(&TEXT_SUFFIX) => repeat_line(&decode::<String>(value)?),
+                Some(_) => decode::<AuditEvent>(value)?.emit(Some(true)),
+                None => decode::<Vec<Line>>(value)?.iter().for_each(|line| line.emit(Some(true))),
             }
             batch.delete(Table::Feed, key);
         }

@@ -2,6 +2,7 @@
 
 pub(crate) mod adoption;
 mod audit_backlog;
+mod audit_events;
 mod bucket_tree;
 pub(crate) mod feed;
 mod history;
@@ -22,6 +23,8 @@ use std::sync::atomic::AtomicU64;
 use splitpass_protocol::store::StoreError;
 
 pub(crate) use self::adoption::{Source, adopt_records, delete_partition};
+pub(crate) use self::audit_backlog::StagedEvent;
+pub(crate) use self::audit_events::AuditEvent;
 pub use self::feed::{FeedCursor, FeedPage};
 pub use self::history::{History, ProviderWrites};
 pub use self::lineage::ExportedLineage;

@@ -145,6 +145,7 @@ async fn seal_terms(
             target: "audit",
             %requester, account_count, %first_account, omitted_count, "helped to recover shares"
         );
+        node.persist_audit_lines().await;
     }
     Ok(sealed)
 }

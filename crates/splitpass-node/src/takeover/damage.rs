@@ -34,11 +34,8 @@ pub(super) async fn run_pass(node: Arc<Node>) {
     let ranges = node.store.list_damaged_ranges();
     node.takeover.detection_times.lock().retain(|range, _| ranges.contains(range));
     for range in &ranges {
-        match repair_range(&node, range).await {
-            Ok(()) => tracing::info!(target: "audit", table = ?range.table, "corrupt row replaced"),
-            Err(error) => {
-                tracing::warn!(table = ?range.table, %error, "a corrupt row is not replaced yet");
-            }
+        if let Err(error) = repair_range(&node, range).await {
+            tracing::warn!(table = ?range.table, %error, "a corrupt row is not replaced yet");
         }
     }
     if !pass::list_missing_partitions(&node).is_empty() {
@@ -78,6 +75,9 @@ async fn repair_range(node: &Node, range: &DamagedRange) -> Result<(), TakeoverE
         list_parts().for_each(|(it, _)| node.takeover.attempt_copies.remove_partition(it));
     }
     node.store.flush().await?;
+    // A crash before the range is cleared repeats the repair, and this line.
+    tracing::info!(target: "audit", table = ?range.table, "corrupt row replaced");
+    node.persist_audit_lines().await;
     Ok(node.store.clear_damaged_range(range)?)
 }
 
@@ -108,7 +108,10 @@ fn may_lack_both_rows(node: &Node, range: &DamagedRange) -> Result<bool, StoreEr
 
 /// Stops serving `partitions`, so that a takeover follows, once three peers can be its sources. As in
 /// a resharding, the mark makes the last of three operators wait.
-async fn give_up_partitions(node: &Node, partitions: Vec<Partition>) -> Result<(), TakeoverError> {
+pub(super) async fn give_up_partitions(
+    node: &Node,
+    partitions: Vec<Partition>,
+) -> Result<(), TakeoverError> {
     let complete_partitions = partitions.iter().copied().filter(|it| is_complete(node, *it));
     for partition in complete_partitions.clone() {
         node.lock_partition(partition).set_leaving_for(LEAVING_TIMEOUT);

@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join;
 use splitpass_protocol::cluster::NodeAddress;
+use splitpass_protocol::store::WriteBatch;
 use splitpass_protocol::{Epochs, OperatorIndex, Partition};
 
 use super::import::Source;
@@ -15,9 +16,9 @@ use super::pass::{
 };
 use super::precopy::Sources;
 use super::{PeerRequest, PeerResponse, approval_copies, attempts, call, succession};
-use crate::ownership::partitions::DataState;
 use crate::ownership::{SignedClaim, SourceRule};
 use crate::peer::{build_response_error, build_variant_error};
+use crate::records::{AuditEvent, StagedEvent};
 use crate::{Node, PeerError};
 
 /// Ends a try that two failed peers prolong, so that the next pass can use a recovered one.
@@ -107,8 +108,6 @@ async fn transfer_and_serve<F: Future<Output = Result<u32, PeerError>>>(
         begin_serving(node, partition, rule, signed, &sources)?;
         node.takeover.attempt_copies.remove_partition(partition);
         takeovers.takeover_count.fetch_add(1, SeqCst);
-        let epoch = signed.claim.epoch;
-        tracing::info!(target: "audit", partition = partition.0, epoch, ?rule, "partition taken over");
         Ok(node.store.flush().await?)
     }
     .await;
@@ -132,8 +131,13 @@ fn begin_serving(
         return Err(TakeoverError::Superseded);
     }
     succession::remove_predecessor(node, partition)?;
+    let event = AuditEvent::Takeover { partition: partition.0, epoch: signed.claim.epoch, rule };
+    let mut batch = WriteBatch::default();
+    let event = StagedEvent::new(node, event, &mut batch);
     // Every reply waits for the log, in which the imported state precedes this row.
-    Ok(guard.set_data_state(DataState::Complete)?)
+    guard.set_complete(batch)?;
+    event.emit_when_durable(node);
+    Ok(())
 }
 
 /// Returns whether enough of `sources` served under their operator's highest known epoch. A source

@@ -10,6 +10,7 @@ mod fence;
 mod import;
 mod lineages;
 mod loss_epoch;
+pub(crate) mod lost_votes;
 mod messages;
 pub(crate) mod new_cluster;
 mod own_copies;
@@ -66,6 +67,7 @@ impl State {
     pub(super) fn load(parameters: &NodeParameters) -> Result<Self, StoreError> {
         if parameters.store_origin == StoreOrigin::Suspect {
             new_cluster::delete_declaration(&*parameters.store)?;
+            lost_votes::delete_proof(&*parameters.store)?;
         }
         Ok(Self {
             takeovers: pass::Takeovers::default(),
@@ -148,6 +150,8 @@ async fn run_maintenance(node: Arc<Node>) {
             spawn_exclusive(&node, |state| &state.is_moving_data, damage::run_pass);
         } else if !pass::list_missing_partitions(&node).is_empty() {
             spawn_exclusive(&node, |state| &state.is_moving_data, pass::run_pass);
+        } else if lost_votes::has_proof(&*node.store) {
+            spawn_exclusive(&node, |state| &state.is_moving_data, lost_votes::run_pass);
         } else if !release::list_moved_partitions(&node).is_empty() {
             spawn_exclusive(&node, |state| &state.is_moving_data, release::run_pass);
         } else if node.is_ready() {

@@ -1,5 +1,7 @@
 //! The audit log on a full disk, and after a rotation.
 
+mod atomicity;
+
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::os::fd::OwnedFd;
