@@ -39,3 +39,17 @@ fn slow_first_round_gives_a_change_no_expiry_that_operators_refuse() {
         fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
     fixture.block_on(change).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "every authorization expires before its write arrives")]
+fn known_issue_change_commits_at_a_round_trip_of_3200_ms() {
+    let fixture = Fixture::new(3);
+    let client = fixture.configure_client(|config| config.timeout = 6 * TIMEOUT);
+    fixture.set_round_trips([3200; 5]);
+    fixture.log_in_with(&client, PASSWORD, None).0.unwrap();
+    let change = client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
+    assert!(
+        fixture.block_on(change).is_ok(),
+        "every authorization expires before its write arrives"
+    );
+}
