@@ -14,4 +14,4 @@
 **Tests.** The two tests of round trips in `client::transport::slow_writes` failed before the fix. The reproduction, at 1.6 s, no longer shows the bug. Its change took 10 s, and its deletion 5 s.
 
 **Left.** An authorization lasts 3 s from its arrival, and the write arrives one round trip later. Above about 2.5 s it still expires. A longer lifetime would
-let an abandoned write commit later, and order tickets less exactly.
+let an abandoned write commit later, and order tickets less exactly. `known_issue_change_commits_at_a_round_trip_of_3200_ms` is expected to fail.

@@ -16,5 +16,5 @@ for none of 8 accounts in one run.
 
 **A second regression** showed in a random scenario. A change proved its password, two operators then fell silent beside a liar, and its next login reported
 `invalid_credentials`. A write that has proved its password now reports a rejection at its deadline as `unavailable`.
-`second_login_of_a_change_does_not_call_the_proved_password_wrong` failed before that. That scenario (seed 350), replayed with its own program, ended a second before its deadline:
-operator 2 lied, operator 4 had lost power 2.6 s before, and operator 1 had been cut off for 2.0 s. That fits the wait of 1.75 s that [another fix](bug-kb40-false-rejection.md) removed.
+`second_login_of_a_change_does_not_call_the_proved_password_wrong` failed before that. The scenario itself (seed 350) had another cause, as a replay of its code showed. Operator 2 lied, 1 and 4 were out, and the
+login rejected the password exactly 1.75 s after its start, before the deadline. With [the wait for silent operators](bug-kb40-false-rejection.md) added for that one login, the change commits and the seed passes.
