@@ -98,7 +98,7 @@ struct SlotState {
     /// Whether the store refused the latest `row`.
     is_dirty: bool,
     /// Whether each claim is the first for its epoch that this operator saw. That is known only of
-    /// claims that arrived while this process held the complete partition.
+    /// claims that arrived while this store held the complete partition, and has kept it since.
     is_first_claim: [bool; OPERATOR_COUNT],
     /// The monotonic time until which probes report that a successor is about to claim.
     leaving_until: Duration,
@@ -129,14 +129,18 @@ impl Partitions {
                 parameters.store.read(Table::Metadata, &key)?.unwrap_or_default();
             let mut fenced_epoch =
                 parameters.store.read(Table::Metadata, &build_fence_key(partition))?;
+            let is_first_claim = (parameters.store)
+                .read(Table::Metadata, &build_first_claims_key(partition))?
+                .unwrap_or_default();
             if parameters.store_origin == StoreOrigin::Suspect
                 && (fenced_epoch.take().is_some() || row.data == DataState::Complete)
             {
                 row.data = DataState::Incomplete;
-                write_row(&*parameters.store, partition, &row, None)?;
+                write_row(&*parameters.store, partition, &row, &SlotState::default())?;
             }
             let slot = Slot {
                 state: Mutex::new(SlotState {
+                    is_first_claim,
                     serving_start,
                     fenced_epoch,
                     ..SlotState::default()
@@ -338,7 +342,7 @@ impl PartitionGuard<'_> {
     pub(crate) fn set_complete(&mut self, mut batch: WriteBatch) -> Result<(), StoreError> {
         self.state.is_dirty |= self.state.fenced_epoch.take().is_some();
         let row = PartitionRow { data: DataState::Complete, claims: self.state.row.claims.clone() };
-        put_row(&mut batch, self.partition, &row, None);
+        put_row(&mut batch, self.partition, &row, &SlotState::default());
         self.node.store.write(batch)?;
         self.state.serving_start = self.node.environment.get_monotonic_time();
         self.node.ownership.partitions.get_slot(self.partition).set_row(&mut self.state, row);
@@ -349,7 +353,7 @@ impl PartitionGuard<'_> {
     /// Writes the row again if the store refused it.
     pub(crate) fn write_if_dirty(&mut self) -> Result<(), StoreError> {
         if self.state.is_dirty {
-            write_row(&*self.node.store, self.partition, &self.state.row, self.state.fenced_epoch)?;
+            write_row(&*self.node.store, self.partition, &self.state.row, &self.state)?;
             self.state.is_dirty = false;
         }
         Ok(())
@@ -449,28 +453,33 @@ pub(crate) fn iter_partitions(cluster: &Cluster) -> impl Iterator<Item = Partiti
     (0..cluster.get_settings().partition_count).map(Partition)
 }
 
+/// Writes `row`, and the `fenced_epoch` and `is_first_claim` of `state`.
 fn write_row(
     store: &dyn Store,
     partition: Partition,
     row: &PartitionRow,
-    fenced_epoch: Option<u32>,
+    state: &SlotState,
 ) -> Result<(), StoreError> {
     let mut batch = WriteBatch::default();
-    put_row(&mut batch, partition, row, fenced_epoch);
+    put_row(&mut batch, partition, row, state);
     store.write(batch).map(drop)
 }
 
-fn put_row(
-    batch: &mut WriteBatch,
-    partition: Partition,
-    row: &PartitionRow,
-    fenced_epoch: Option<u32>,
-) {
+fn put_row(batch: &mut WriteBatch, partition: Partition, row: &PartitionRow, state: &SlotState) {
     batch.put(Table::Metadata, &build_row_key(partition), row);
-    match fenced_epoch {
+    match state.fenced_epoch {
         Some(epoch) => batch.put(Table::Metadata, &build_fence_key(partition), &epoch),
         None => batch.delete(Table::Metadata, &build_fence_key(partition)),
     };
+    let key = build_first_claims_key(partition);
+    match state.is_first_claim.contains(&true) {
+        true => batch.put(Table::Metadata, &key, &state.is_first_claim),
+        false => batch.delete(Table::Metadata, &key),
+    };
+}
+
+fn build_first_claims_key(partition: Partition) -> Vec<u8> {
+    [b"recovery/first-claims/".as_slice(), &partition.0.to_be_bytes()].concat()
 }
 
 fn build_fence_key(partition: Partition) -> Vec<u8> {

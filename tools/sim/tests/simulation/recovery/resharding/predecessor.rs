@@ -60,6 +60,25 @@ fn resharding_beside_two_lost_disks_completes_after_a_restart_of_either_node() {
 }
 
 #[test]
+fn resharding_beside_two_lost_disks_completes_after_a_restart_of_a_remaining_peer() {
+    let simulation = &start_with_account(1);
+    simulation.block_on(async {
+        fence_first_node(simulation).await;
+        // Operator 4 stores the claim from a heartbeat, without having granted it.
+        simulation.sleep(5 * SECOND).await;
+        wipe_nodes(simulation, &[2, 3]);
+        simulation.sleep(10 * SECOND).await;
+        simulation.restart(get_name(4));
+        simulation.network.clear_interceptor();
+        let is_serving =
+            simulation.wait_until(2 * MINUTE, || simulation.get_node(OWNERS[0]).is_ready());
+        assert!(is_serving.await, "the partition needs accept-data-loss");
+        simulation.wait_until_ready().await;
+        assert_eq!(log_in(simulation, &[1, 2, 3], OLD_PASSWORD).await, "ok");
+    });
+}
+
+#[test]
 fn predecessor_that_was_down_during_the_claim_is_a_source_unless_it_is_rolled_back() {
     for is_rolled_back in [false, true] {
         let simulation = &start_with_account(8);
