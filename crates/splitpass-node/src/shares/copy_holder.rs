@@ -7,11 +7,11 @@ use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::StoreError;
 use splitpass_protocol::{AccountId, OperatorIndex, Partition};
 
-use super::handover::{call_own_node, check_serving};
+use super::handover::{call_own_node, check_serving, compute_handover_timeout};
 use super::pass::{get_range, list_bucket_states};
 use super::requester::STORE_CHUNK_SIZE;
 use super::session::check_states;
-use super::{BATCH_TIMEOUT, CopyHolding, PeerRequest, PeerResponse};
+use super::{CopyHolding, PeerRequest, PeerResponse};
 use crate::pacer::{Pacer, ROW_COST};
 use crate::records::share_copies::{read_row, store_copies};
 use crate::records::storage::RecordRow;
@@ -102,10 +102,11 @@ pub(crate) async fn hand_over_copies(
             && let Some(last) = states.last()
         {
             after = Some(last.account);
+            let timeout = compute_handover_timeout(states.len() as u64);
             let copies = read_copies(node, owner, &states).await?;
             let copies = std::iter::zip(states, copies).filter_map(|(id, it)| Some((id, it.copy?)));
             let request = PeerRequest::HoldCopies { owner, copies: copies.collect() };
-            match call_own_node(node, successor, request, BATCH_TIMEOUT).await {
+            match call_own_node(node, successor, request, timeout).await {
                 // The successor runs an earlier release.
                 Err(PeerError::Refused(Refusal::InvalidRequest(_))) => return Ok(()),
                 result => drop(result?),

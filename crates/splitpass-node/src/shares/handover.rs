@@ -78,10 +78,8 @@ pub(crate) async fn hand_over_shares(
     owner: &NodeAddress,
 ) -> Result<(), PeerError> {
     let request = PeerRequest::TakeShares { partition, source: node.id };
-    let record_count = sum_partition(node, partition).summary.record_count;
-    let timeout = MIN_HANDOVER_TIMEOUT
-        + HANDOVER_TIMEOUT_PER_RECORD * u32::try_from(record_count).unwrap_or(u32::MAX);
-    match call_own_node(node, owner, request, timeout.min(MAX_HANDOVER_TIMEOUT)).await {
+    let timeout = compute_handover_timeout(sum_partition(node, partition).summary.record_count);
+    match call_own_node(node, owner, request, timeout).await {
         Ok(PeerResponse::Done) => Ok(()),
         Ok(_) => Err(build_variant_error()),
         // The owner runs release 0.2.0, and has opened the shares itself.
@@ -96,6 +94,12 @@ pub(crate) async fn hand_over_shares(
         }
         Err(error) => Err(error),
     }
+}
+
+pub(super) fn compute_handover_timeout(record_count: u64) -> Duration {
+    let timeout = MIN_HANDOVER_TIMEOUT
+        + HANDOVER_TIMEOUT_PER_RECORD * u32::try_from(record_count).unwrap_or(u32::MAX);
+    timeout.min(MAX_HANDOVER_TIMEOUT)
 }
 
 async fn offer_shares(
