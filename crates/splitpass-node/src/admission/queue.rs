@@ -235,12 +235,22 @@ impl<T> Queue<T> {
         let (mut jobs, outcome) =
             (Vec::new(), if is_overloaded { Outcome::Shed } else { Outcome::Expired });
         let timeout = if is_overloaded { self.overload_timeout } else { REQUEST_LIFETIME };
+        // On a shared core a node can stand still for most of the timeout. It would then shed the
+        // tokens that it has the capacity for.
+        let do_tokens_fit_pass = (self.packets.jobs.keys().nth(PASS_BATCH_COUNT * BATCH_LENGTH))
+            .is_none_or(|key| key.0 > Level::Token);
         for (lane, timeout) in [
             (&mut self.continuations, Duration::MAX),
             (&mut self.packets, timeout),
             (&mut self.connections, REQUEST_LIFETIME),
         ] {
-            while let Some((rank, job)) = lane.pop_expired(now, timeout) {
+            while let Some((delay, rank, job)) = lane.pop_expired(now, timeout) {
+                if rank.level == Level::Token && do_tokens_fit_pass && delay < REQUEST_LIFETIME {
+                    self.counts.served_count += 1;
+                    self.counts.total_delay += delay;
+                    jobs.push((rank, job, Outcome::Served { is_marginal: false }));
+                    continue;
+                }
                 // An overload in pulses does not grow in every interval, but it lets requests expire.
                 self.counts.shed_count +=
                     u64::from(is_overloaded || is_backlog_lasting && rank.level <= Level::First);
@@ -315,15 +325,16 @@ impl<T> Lane<T> {
         (self.jobs.len() / BATCH_LENGTH).max(usize::from(!self.jobs.is_empty()))
     }
 
-    fn pop_expired(&mut self, now: Duration, timeout: Duration) -> Option<(Rank, T)> {
+    /// Also returns how long the job has waited.
+    fn pop_expired(&mut self, now: Duration, timeout: Duration) -> Option<(Duration, Rank, T)> {
         loop {
             let key = *self.arrivals.front()?;
             if self.jobs.get(&key).is_some_and(|(time, ..)| now.saturating_sub(*time) < timeout) {
                 return None;
             }
             self.arrivals.pop_front();
-            if let Some((_, rank, job)) = self.jobs.remove(&key) {
-                return Some((rank, job));
+            if let Some((time, rank, job)) = self.jobs.remove(&key) {
+                return Some((now.saturating_sub(time), rank, job));
             }
         }
     }

@@ -152,6 +152,28 @@ fn returning_devices_that_have_only_https_log_in_during_an_overload() {
     assert_eq!(count_https_failures(3.0), 0);
 }
 
+/// Five nodes take turns of 12 ms on one core, for 35 s. A load of 0.2 is their capacity.
+fn build_shared_core_scenario() -> Scenario {
+    let mut scenario = build_scenario();
+    for turn in 0..35_000 / 12 {
+        let period = convert_milliseconds(12 * (turn + 1)..12 * (turn + 5));
+        scenario.faults.push(Fault { operator: turn as usize % 5, period, speed: 0.0 });
+    }
+    scenario
+}
+
+#[test]
+fn returning_devices_log_in_during_an_overload_of_five_nodes_on_one_core() {
+    let scenario =
+        build_shared_core_scenario().with_load(0..16, 0.01, &[(LoginKind::Returning, 1.0)]);
+    let scenario = scenario.with_peak_load(0..16, 0.6);
+    for seed in 1..=3 {
+        let latencies = run_load(&scenario, seed).get_interval(ALL_SECONDS).returning_latencies;
+        assert!(latencies.len() > 300);
+        assert_eq!(Interval::count_failures(&latencies), 0, "seed {seed}");
+    }
+}
+
 #[test]
 fn an_overload_through_a_relay_leaves_most_of_the_capacity_to_logins() {
     let (report, capacity) = run_overload(build_scenario(), Carrier::Relay);

@@ -37,6 +37,18 @@ fn service_is_normal_within_two_seconds_of_an_overload_by_logins_that_retry() {
 }
 
 #[test]
+#[should_panic(expected = "logins fail 2 s after the outage")]
+fn no_login_fails_two_seconds_after_an_outage_of_five_nodes_on_one_core() {
+    let scenario = build_shared_core_scenario().with_peak_load(0..24, 0.16);
+    let scenario = (0..3).fold(scenario, |it, operator| it.with_fault(operator, 0..11, 0.0));
+    let report = run_load(&scenario, 1);
+    let latencies = report.get_interval(20..24).latencies;
+    assert!(latencies.len() > 1000 && Interval::count_failures(&latencies) == 0);
+    let failure_count = Interval::count_failures(&report.get_interval(13..20).latencies);
+    assert_eq!(failure_count, 0, "logins fail 2 s after the outage");
+}
+
+#[test]
 #[should_panic(expected = "returning devices that have only HTTPS fail")]
 fn returning_devices_that_have_only_https_log_in_at_four_times_the_capacity() {
     assert_eq!(count_https_failures(4.0), 0, "returning devices that have only HTTPS fail");
