@@ -27,7 +27,13 @@ search for it. A login reads one more item.
 **Tests.** `backup_outlasts_changes_and_refreshes_on_another_device` failed before the fix. `code_that_another_device_has_replaced_is_not_returned`
 and `change_on_the_device_of_a_backup_replaces_its_key` guard the other direction. The reproduction no longer shows the bug.
 
-**Open.** An earlier release draws a random nonce, so after its change no remaining secret opens the backup. It also encrypts its backups under the
-export key. A current client on another device has that key at its login, so that case has an untried fix: pass its 32 bytes on too. The nonce
-has no room for them, so it needs a new format of the credential, which nodes and clients of earlier releases could not read.
-`known_issue_code_in_the_earlier_format_outlasts_a_change_on_another_device` is expected to fail.
+**Backups of 339ba26 and dd16367** are under the export key, whose 32 bytes do not fit the nonce. A change on another device now makes its device key's seed that
+key XOR a pad from its own export key, and a login looks for a backup under it too. The seed stays unpredictable without the new password, no format changes, and a
+login reads one more item. `code_in_the_earlier_format_outlasts_a_change_on_another_device` was an expected failure.
+
+**Open: that covers one change only.** A second change cannot tell whether the seed or the export key is the one to pass on, and has room for one. A refresh must keep the seed,
+and gets another export key. A pad that it could keep would derive from the password, and make the device's files an offline test of it. The two `known_issue_code_in_the_earlier_format_*` tests
+show both losses. A further field in the credential would end them, but nodes and clients of earlier releases could not read it. It was not built.
+
+**Open: a change or refresh by those releases** draws a random nonce, and passes on no secret that the backup's device lacks. What opens the backup afterwards would open it from that device's files alone or with a guessed password,
+so no change to the clients alone can fix this. Operators could hold the backup's key in shares, which is the second rejected option above. No test shows this case.

@@ -15,12 +15,13 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::future::join;
+use futures::future::{join, join3};
 use parking_lot::Mutex;
-use splitpass_crypto::{Digest, InheritedKey, OpenedEnvelope, SymmetricKey, compute_digest};
+use splitpass_crypto::{Digest, InheritedKey, SymmetricKey, compute_digest};
 use splitpass_protocol::encoding::decode;
 use splitpass_protocol::{AccountId, Timestamp};
 
+use super::inheritance::recover_previous_export_key;
 use super::items::{Items, log_failure};
 use super::login::Proof;
 use super::{Client, ClientError, InputError, PlatformRng, RecoveryCode, StorageError, Username};
@@ -190,9 +191,9 @@ impl CodeBackup {
         self.is_sent().await
     }
 
-    /// Returns the code of this request's copy, if it is that of the credential with `envelope`.
-    pub async fn find_code(&self, envelope: &OpenedEnvelope) -> Option<RecoveryCode> {
-        let backup = log_failure(self.backups.find_backup(envelope).await)?;
+    /// Returns the code of this request's copy, if it is that of the credential in `proof`.
+    pub async fn find_code(&self, proof: &Proof) -> Option<RecoveryCode> {
+        let backup = log_failure(self.backups.find_backup(proof).await)?;
         let (backup_id, saved) =
             backup.filter(|(_, it)| it.request_digest == self.code.request_digest)?;
         self.backups.mark_returned(backup_id, &saved).await;
@@ -220,15 +221,15 @@ impl BackupTransfer {
         let key = inherited_key.derive_key(&backups.account.0);
         let copy_id = derive_backup_id(&key);
         let is_copied = |it: &CopiedBackup| {
-            let keys = backups.list_keys(&proof.envelope);
+            let keys = backups.list_keys(proof);
             it.copy_id == copy_id && keys.iter().any(|key| derive_backup_id(key) == it.original_id)
         };
         if earlier.as_ref().is_some_and(is_copied) {
             return Ok(true);
         }
         let has_copy = earlier.is_some();
-        let original = match backups.find_backup(&proof.envelope).await {
-            // The unread item may be under the export key, which no credential passes on. But a
+        let original = match backups.find_backup(proof).await {
+            // The unread item may be under the export key, which a refresh does not pass on. But a
             // device whose storage fails altogether must still be able to change its password.
             Err(error) if backups.is_readable().await => return Err(error),
             result => log_failure(result).flatten(),
@@ -281,10 +282,10 @@ impl Backups {
         Some(backups)
     }
 
-    /// Returns the unconfirmed code of the credential with `envelope`. The login must return it
+    /// Returns the unconfirmed code of the credential in `proof`. The login must return it
     /// without a further wait, because it may be the last one to do so.
-    pub async fn take_unconfirmed_code(self, envelope: &OpenedEnvelope) -> Option<RecoveryCode> {
-        let (backup_id, saved) = log_failure(self.find_backup(envelope).await)??;
+    pub async fn take_unconfirmed_code(self, proof: &Proof) -> Option<RecoveryCode> {
+        let (backup_id, saved) = log_failure(self.find_backup(proof).await)??;
         let (client, code_id) = (self.client.clone(), derive_code_id(&saved.code));
         if !client.get_platform().admit_result() {
             return None;
@@ -321,23 +322,27 @@ impl Backups {
         code_result.and(copies_result)
     }
 
-    /// Returns the keys under which the credential with `envelope` may have a backup.
-    fn list_keys(&self, envelope: &OpenedEnvelope) -> [SymmetricKey; 2] {
-        [envelope.get_inherited_key().derive_key(&self.account.0), envelope.get_export_key()]
+    /// Returns the keys under which the credential in `proof` may have a backup.
+    fn list_keys(&self, proof: &Proof) -> [SymmetricKey; 3] {
+        let export_key = proof.envelope.get_export_key();
+        let previous_key = recover_previous_export_key(proof).unwrap_or_else(|| export_key.clone());
+        [proof.envelope.get_inherited_key().derive_key(&self.account.0), export_key, previous_key]
     }
 
-    /// Returns the ID and the contents of the backup of the credential with `envelope`.
+    /// Returns the ID and the contents of the backup of the credential in `proof`.
     async fn find_backup(
         &self,
-        envelope: &OpenedEnvelope,
+        proof: &Proof,
     ) -> Result<Option<(Digest, SavedCode)>, StorageError> {
-        let [key, export_key] = self.list_keys(envelope);
-        let (backup, earlier_backup) =
-            join(self.load_code(&key), self.load_code(&export_key)).await;
+        let [key, export_key, previous_key] = &self.list_keys(proof);
+        let (backup, earlier_backup, previous_backup) =
+            join3(self.load_code(key), self.load_code(export_key), self.load_code(previous_key))
+                .await;
         if let Ok(Some(_)) = backup {
             return backup;
         }
-        let Some((backup_id, saved)) = earlier_backup? else { return backup };
+        let earlier_backup = earlier_backup.transpose().or(previous_backup.transpose());
+        let Some((backup_id, saved)) = earlier_backup.transpose()? else { return backup };
         let code_id = derive_code_id(&saved.code);
         if self.load::<()>(&code_id, "confirmed").await.is_none() {
             return Ok(Some((backup_id, saved)));

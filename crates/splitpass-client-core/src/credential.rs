@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand_core::CryptoRng;
 use splitpass_crypto::{
     Argon2Profile, CryptoError, Dealer, InheritedKey, OprfOutput, PublicSealingKey, SigningKey,
-    StretchedOutput, seal_shares, stretch, wrap_device_key,
+    StretchedOutput, SymmetricKey, seal_shares, stretch, wrap_device_key,
 };
 use splitpass_protocol::account::{Credential, CredentialHeader, WriteValue};
 use splitpass_protocol::cluster::Cluster;
@@ -61,6 +61,12 @@ pub(super) struct Dealing {
 impl Dealing {
     pub fn get_parameters(&self) -> DealingParameters {
         DealingParameters::new(&self.cluster)
+    }
+
+    /// Returns the export key of the credential with `inherited_key`.
+    pub fn derive_export_key(&mut self, inherited_key: &InheritedKey) -> SymmetricKey {
+        self.dealer.set_inherited_key(&self.stretched, inherited_key);
+        self.dealer.finish(&self.stretched, &self.cluster.get_id().0).export_key
     }
 
     /// Two results with different `inherited_key`s share a pad, so send at most one of them.

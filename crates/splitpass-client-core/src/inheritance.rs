@@ -3,9 +3,12 @@
 //! Another device may have that backup, so the new credential gets the old one's
 //! [`InheritedKey`]. Only a login reveals it, and a login authorizes one fixed value. A change
 //! therefore logs in a second time, unless this device has the backup and moves it to a new key.
+//!
+//! Releases up to `dd16367` encrypted the backup under the export key. Only the device key's seed has
+//! room for that, so such a change hides it there, under a pad from its own export key.
 
 use parking_lot::Mutex;
-use splitpass_crypto::InheritedKey;
+use splitpass_crypto::{InheritedKey, SigningKey, SymmetricKey, Zeroizing};
 use splitpass_protocol::AccountId;
 
 use super::code_backup::BackupTransfer;
@@ -22,6 +25,8 @@ struct State {
     key: InheritedKey,
     /// Whether `key` is an existing credential's. Only that credential's code may be under it.
     is_inherited: bool,
+    /// Of the credential whose login has replaced `key`.
+    export_key: Option<SymmetricKey>,
     /// Of the login that has replaced `key`. Its reuse costs no attempt and no Argon2id run.
     handshake: Option<Handshake>,
     /// Whether a login has accepted a key, so that a value with it may have been sent.
@@ -33,6 +38,7 @@ impl Inheritance {
         let state = Mutex::new(State {
             key,
             is_inherited: is_refresh,
+            export_key: None,
             handshake: None,
             has_accepted_key: false,
         });
@@ -42,6 +48,11 @@ impl Inheritance {
     /// Returns the key that the credential must have. One with another key must not be sent.
     pub fn get_key(&self) -> InheritedKey {
         self.state.lock().key.clone()
+    }
+
+    /// Returns the export key that a change must pass on with [`derive_device_key`].
+    pub fn get_export_key(&self) -> Option<SymmetricKey> {
+        self.state.lock().export_key.clone()
     }
 
     pub fn has_accepted_key(&self) -> bool {
@@ -71,6 +82,7 @@ impl Inheritance {
             state.has_accepted_key = true;
         } else {
             (state.key, state.is_inherited) = (proved_key.clone(), true);
+            state.export_key = Some(proof.envelope.get_export_key());
             state.handshake = Some(proof.handshake.clone());
         }
         Ok(())
@@ -82,4 +94,24 @@ impl Inheritance {
             transfer.finish().await;
         }
     }
+}
+
+/// Returns the device key of a credential with `export_key` that passes `previous_export_key` on.
+/// Without `export_key`, it is as unpredictable as a random one.
+pub(super) fn derive_device_key(
+    export_key: &SymmetricKey,
+    previous_export_key: &SymmetricKey,
+) -> SigningKey {
+    SigningKey::from_seed(&apply_pad(export_key, previous_export_key.expose_secret()))
+}
+
+/// Reverses [`derive_device_key`]. A credential that passes no key on gives a random one.
+pub(super) fn recover_previous_export_key(proof: &Proof) -> Option<SymmetricKey> {
+    let (export_key, device_key) = (proof.envelope.get_export_key(), proof.unwrap_device_key()?);
+    Some(SymmetricKey::from_bytes(&apply_pad(&export_key, device_key.expose_seed())))
+}
+
+fn apply_pad(export_key: &SymmetricKey, bytes: &[u8; 32]) -> Zeroizing<[u8; 32]> {
+    let pad = export_key.derive("splitpass/6/previous-export-key", &[]);
+    Zeroizing::new(std::array::from_fn(|offset| bytes[offset] ^ pad.expose_secret()[offset]))
 }

@@ -384,7 +384,7 @@ impl Client {
         let (proof, claims, session_key) = result?;
         let certified = Certified { statement: claims, signatures: proof.certified.signatures };
         let recovery_code = match backups {
-            Some(backups) => backups.take_unconfirmed_code(&proof.envelope).await,
+            Some(backups) => backups.take_unconfirmed_code(&proof).await,
             None => None,
         };
         if self.config.refresh_at_login {

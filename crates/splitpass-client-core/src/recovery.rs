@@ -210,7 +210,7 @@ impl Client {
             }
             result => result?,
         };
-        let (version, code) = (proof.get_version(), backup.find_code(&proof.envelope).await);
+        let (version, code) = (proof.get_version(), backup.find_code(&proof).await);
         Ok(code.map(|code| WriteReceipt { version, recovery_code: Some(code) }))
     }
 }

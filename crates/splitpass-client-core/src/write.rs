@@ -23,7 +23,7 @@ use super::delivery::timers::REQUEST_TIMEOUT;
 use super::device::Device;
 use super::driver::Driver;
 use super::exchange::{Event, Exchange, OperatorReply};
-use super::inheritance::Inheritance;
+use super::inheritance::{Inheritance, derive_device_key};
 use super::login::{Handshake, prove_password};
 use super::operation::{Failure, Operation};
 use super::quorum::{
@@ -118,6 +118,12 @@ impl Client {
             };
             let key = inheritance.as_ref().map_or_else(|| inherited_key.clone(), |it| it.get_key());
             device_key = select_kept_key(kind, device).unwrap_or(device_key);
+            if kind == WriteKind::Change
+                && let Some(previous_key) =
+                    inheritance.as_ref().and_then(Inheritance::get_export_key)
+            {
+                device_key = derive_device_key(&dealing.derive_export_key(&key), &previous_key);
+            }
             let credential =
                 dealing.build_credential(username, &device_key, &key, self.get_platform())?;
             let write = Write {

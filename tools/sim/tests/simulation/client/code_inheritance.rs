@@ -239,10 +239,53 @@ fn reset_removes_the_replaced_code_in_the_earlier_format() {
 }
 
 #[test]
+fn code_in_the_earlier_format_outlasts_a_change_on_another_device() {
+    let fixture = Fixture::new(25);
+    let (client, storage, code) = register_with_earlier_format(&fixture);
+    change_password(&fixture, &fixture.client, PASSWORD, PASSWORD);
+    assert_eq!(get_code_at_login(&fixture, &client), Some(code.clone()));
+    change_password(&fixture, &client, PASSWORD, PASSWORD);
+    assert_eq!(get_code_at_login(&fixture, &client), Some(code.clone()));
+    fixture.block_on(client.confirm_saved_code("bob", &code)).unwrap();
+    assert!(has_only_device_keys(&storage));
+}
+
+#[test]
+fn replaced_code_in_the_earlier_format_is_not_returned_after_a_change() {
+    let fixture = Fixture::new(29);
+    let (client, _, code) = register_with_earlier_format(&fixture);
+    fixture.block_on(fixture.client.reset("bob", &code, PASSWORD, Default::default())).unwrap();
+    change_password(&fixture, &fixture.client, PASSWORD, PASSWORD);
+    assert_eq!(get_code_at_login(&fixture, &client), None);
+}
+
+#[test]
+fn changes_that_pass_an_export_key_on_set_distinct_device_keys() {
+    let (fixture, mut seeds) = (Fixture::new(30), std::collections::BTreeSet::new());
+    for _ in 0..4 {
+        let mut device = DeviceState::default();
+        fixture.log_in_with(&fixture.client, PASSWORD, Some(&mut device)).0.unwrap();
+        assert!(seeds.insert(*device.device_key.unwrap().expose_seed()));
+        let change =
+            fixture.client.change_password(USERNAME, PASSWORD, PASSWORD, Default::default());
+        fixture.block_on(change).unwrap();
+    }
+}
+
+#[test]
 #[should_panic(expected = "the unconfirmed code is lost")]
-fn known_issue_code_in_the_earlier_format_outlasts_a_change_on_another_device() {
+fn known_issue_code_in_the_earlier_format_outlasts_two_changes_on_another_device() {
     let fixture = Fixture::new(25);
     let (client, _, code) = register_with_earlier_format(&fixture);
-    change_password(&fixture, &fixture.client, PASSWORD, PASSWORD);
+    (0..2).for_each(|_| _ = change_password(&fixture, &fixture.client, PASSWORD, PASSWORD));
+    assert_eq!(get_code_at_login(&fixture, &client), Some(code), "the unconfirmed code is lost");
+}
+
+#[test]
+#[should_panic(expected = "the unconfirmed code is lost")]
+fn known_issue_code_in_the_earlier_format_outlasts_a_refresh_on_another_device() {
+    let fixture = Fixture::new(25);
+    let (client, _, code) = register_with_earlier_format(&fixture);
+    refresh_credential(&fixture, &fixture.client);
     assert_eq!(get_code_at_login(&fixture, &client), Some(code), "the unconfirmed code is lost");
 }
