@@ -39,6 +39,13 @@ Making the two holders give the update up fails too: with the signer they are th
 
 ## It mints priority tokens (open)
 
-Every operator has the key, so that a device needs one token and a node checks it with one decryption. The fix is a key per operator, with five tokens per device. That changes the
-clients' storage and packets, and earlier clients would keep their priority at only one operator. It was not attempted.
+Every operator has the key, so that a device needs one token and a node checks it with one decryption. No fix was built, because each costs honest devices more than it protects them:
+
+| Fix | Why it is worse |
+|---|---|
+| A key per operator | Every released client keeps a token only if three operators return the same one, so all of them would lose their priority. A login also ends with its first three replies, so a device would hold no spare operator's token. |
+| Both kinds, with an operator's own ranked higher | Minted tokens would still precede all new devices and all released clients. |
+| Three operators' signatures | Verifying them costs more than the start that they are to admit, and anyone can send false ones. |
+
+The operator gains only the order of service in an overload. With open sign-up, anyone gets such tokens by registering accounts.
 `known_issue_tokens_that_one_operator_mints_without_a_login_get_no_priority` shows the bug.
