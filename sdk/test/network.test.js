@@ -142,10 +142,15 @@ test("a call succeeds although all idle connections have fallen silent", async (
   await Promise.all(Array.from({ length: loginCount }, fail));
   // The logins' background requests would open connections that work.
   await sleep(1500);
-  for (const [socket, upstream] of pairs) socket.unpipe(upstream);
+  let droppedByteCount = 0;
+  for (const [socket, upstream] of pairs) {
+    socket.unpipe(upstream);
+    socket.on("data", (bytes) => (droppedByteCount += bytes.length)).resume();
+  }
   // All clients of a process share its connections.
   const nextClient = await createClient({ relay: url, transport: "relay", timeoutMs: 10_000 });
   await nextClient.login("alice", PASSWORD);
+  assert.ok(droppedByteCount > 0, "the login took no silent connection");
 });
 
 test("a returning device proves its priority token in the ClientHello", async (context) => {

@@ -67,11 +67,12 @@ fn a_handshake_with_a_token_passes_a_backlog() {
         build_client_hello(token.prove_connection(&build_packet(), time).unwrap())
     };
     let other_hello = build_client_hello("splitpass-priority/00".to_owned());
-    // A worker can keep up with a burst, so that does not always cause a backlog.
-    wait_until("a handshake passes a backlog", || {
+    // Returns how many handshakes have had priority so far.
+    let send_burst = |token_count| {
         let datagrams: Vec<_> = (0..90).map(|_| build_packet().encode(300)).collect();
-        let hellos: Vec<_> =
-            std::iter::repeat_n(other_hello.clone(), 90).chain((0..10).map(build_hello)).collect();
+        let hellos: Vec<_> = std::iter::repeat_n(other_hello.clone(), 90)
+            .chain((0..token_count).map(build_hello))
+            .collect();
         cluster.pause_operator(1);
         datagrams.iter().for_each(|bytes| _ = socket.send(bytes));
         let connect = |hello: &Vec<u8>| {
@@ -83,6 +84,15 @@ fn a_handshake_with_a_token_passes_a_backlog() {
         cluster.resume_operator(1);
         // Each connection gets the server's handshake or a reset.
         connections.iter().for_each(|connection| _ = connection.peek(&mut [0]));
-        read_metric(&cluster, "splitpass_priority_packets_total") > 0.0
+        read_metric(&cluster, "splitpass_priority_packets_total")
+    };
+    assert_eq!(send_burst(0), 0.0, "a handshake without a valid proof has had priority");
+    // A worker can keep up with a burst, so that does not always cause a backlog.
+    let mut token_count = 0;
+    wait_until("a handshake passes a backlog", || {
+        token_count += 10;
+        let priority_count = send_burst(10);
+        assert!(priority_count <= f64::from(token_count), "{priority_count} of {token_count}");
+        priority_count > 0.0
     });
 }

@@ -5,7 +5,7 @@ use rand::seq::SliceRandom as _;
 use splitpass_client_core::PlatformRng;
 use splitpass_crypto::SymmetricKey;
 use splitpass_history::{Action, Outcome};
-use splitpass_protocol::cluster::{Cluster, KeyPolicy, Settings};
+use splitpass_protocol::cluster::{Cluster, KeyPolicy, Settings, SignatureError};
 use splitpass_protocol::{Nonce, OperatorIndex, THRESHOLD};
 use splitpass_verifier::{Challenge, LoginRequest, VerifyError};
 
@@ -85,7 +85,11 @@ impl Workload {
                 Outcome::Ok { version: session.claims.generation }
             }
             Ok(_) => Outcome::Invalid,
-            Err(_) if self.has_retired_signature(request) => Outcome::Abandoned,
+            Err(VerifyError::Signature(SignatureError::RetiredKeyEpoch(..)))
+                if self.has_retired_signature(request) =>
+            {
+                Outcome::Abandoned
+            }
             Err(error) => {
                 self.refusals.lock().push((recording.operation.start_us, error.to_string()));
                 match error {

@@ -88,6 +88,7 @@ fn login_beside_two_liars_ends_within_its_timeout() {
     let resume = fixture.sleep(TIMEOUT - SECOND).map(|()| fixture.resume(get_name(5)));
     let request = SessionRequest::default();
     let login = client.login(USERNAME, PASSWORD, &request, Default::default());
-    let (_, duration) = fixture.measure(futures::future::join(login, resume));
+    let ((result, ()), duration) = fixture.measure(futures::future::join(login, resume));
+    result.unwrap();
     assert!(duration <= TIMEOUT, "two liars make a login outlast its timeout");
 }

@@ -154,9 +154,18 @@ fn wrong_password_with_two_silent_operators_is_reported_at_the_timeout() {
 #[test]
 fn second_wrong_password_with_silent_operators_waits_until_the_timeout() {
     let quick = 7 * SECOND / 4..=2 * SECOND - Duration::from_micros(1);
-    for (first_silent_operator, first_durations) in [(5, quick), (4, TIMEOUT..=TIMEOUT)] {
+    // An operator that runs, and only fails this client's requests, is awaited both times.
+    let cases = [
+        (5, true, quick),
+        (5, false, TIMEOUT..=TIMEOUT),
+        (4, true, TIMEOUT..=TIMEOUT),
+        (4, false, TIMEOUT..=TIMEOUT),
+    ];
+    for (first_silent_operator, is_paused, first_durations) in cases {
         let (fixture, mut device) = (Fixture::new(28), DeviceState::default());
-        (first_silent_operator..=5).for_each(|operator| fixture.pause(get_name(operator)));
+        (first_silent_operator..=5)
+            .filter(|_| is_paused)
+            .for_each(|it| fixture.pause(get_name(it)));
         fixture.advance_time(outages::OUTAGE_DURATION);
         fixture.network.set_interceptor(move |network, call| {
             match call.source == Host::Client

@@ -245,10 +245,12 @@ fn login_succeeds_through_two_operators_that_cannot_learn_of_a_rotation() {
         fixture.get_node(get_name(operator)).update_cluster(activated.get_document()).unwrap();
     }
     [1, 2].into_iter().for_each(|operator| fixture.crash(get_name(operator)));
+    let result = fixture.log_in(PASSWORD).0;
     assert!(
-        fixture.log_in(PASSWORD).0.is_ok(),
+        !matches!(result, Err(ClientError::Unavailable(_))),
         "three operators refuse a login, because two lack the third one's key"
     );
+    result.unwrap();
 }
 
 #[test]
@@ -260,5 +262,9 @@ fn session_is_checked_through_an_operator_that_cannot_learn_of_a_rotation() {
     let client = fixture.create_client();
     let session = fixture.log_in_with(&client, PASSWORD, None).0.unwrap();
     let result = fixture.block_on(client.check_session(&session.certified));
-    assert_eq!(result, Ok(true), "an operator that lacks a signer's key checks no session");
+    assert!(
+        !matches!(result, Err(ClientError::Unavailable(_))),
+        "an operator that lacks a signer's key checks no session"
+    );
+    assert_eq!(result, Ok(true));
 }

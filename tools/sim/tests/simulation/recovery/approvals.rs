@@ -143,7 +143,9 @@ fn approval_reaches_an_operator_that_missed_it() {
 #[test]
 #[should_panic(expected = "the approval is lost")]
 fn known_issue_approval_survives_a_rebuild_before_it_has_reached_all_peers() {
-    assert_eq!(rebuild_after_a_missed_approval(Duration::ZERO), "ok", "the approval is lost");
+    let code = rebuild_after_a_missed_approval(Duration::ZERO);
+    assert_ne!(code, "invalid_credentials", "the approval is lost");
+    assert_eq!(code, "ok");
 }
 
 #[test]

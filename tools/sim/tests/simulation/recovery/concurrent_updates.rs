@@ -46,6 +46,7 @@ fn known_issue_replacement_that_overlaps_a_signers_retirement_reaches_all_nodes(
     give_cluster(&simulation, [1, 2], &replaced);
     give_cluster(&simulation, [3, 4], &retired);
     simulation.advance_time(5 * SECOND);
+    assert_eq!(list_key_epochs(&simulation)[..2], [10_000; 2]);
     assert_eq!(list_key_epochs(&simulation), [10_000; 4], "a signer's retirement splits the nodes");
 }
 

@@ -10,7 +10,13 @@ fn recovery_code_restores_an_account_that_a_password_thief_has_deleted() {
     fixture.block_on(thief.delete(USERNAME, PASSWORD, Default::default())).unwrap();
     let code = &fixture.recovery_code;
     let reset = fixture.client.reset(USERNAME, code, NEW_PASSWORD, Default::default());
-    assert!(fixture.block_on(reset).is_ok(), "a thief's deletion defeats the recovery code");
+    let result = fixture.block_on(reset);
+    assert_ne!(
+        result,
+        Err(ClientError::InvalidCredentials),
+        "a thief's deletion defeats the recovery code"
+    );
+    result.unwrap();
 }
 
 #[test]

@@ -72,10 +72,12 @@ fn retired_signing_key_cannot_exclude_its_operator() {
     drop(fixture.get_node(get_name(3)).update_cluster(branch.get_document()));
     fixture.advance_time(SETTLEMENT_TIMEOUT);
     fixture.log_in(&[3, 4, 5], OLD_PASSWORD).expect("no chain of these is forked");
+    let result = fixture.log_in(&[2, 3, 4], OLD_PASSWORD);
     assert!(
-        fixture.log_in(&[2, 3, 4], OLD_PASSWORD).is_ok(),
+        !matches!(result, Err(splitpass_client_core::ClientError::Unavailable(_))),
         "a retired key excludes its honest operator"
     );
+    result.unwrap();
 }
 
 #[test]
