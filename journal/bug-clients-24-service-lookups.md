@@ -7,4 +7,6 @@
 - **Fix:** Notices, the relay and mail use the SDK's resolver, which the package now exports as `lookUpAddresses`.
 - **Cost:** The service depends on `undici`, because Node.js's `fetch` takes no `lookup`.
 - **Test:** `apps/login/test/name-lookups.test.ts` counted 10 lookups before the fix.
+- **A regression of the fix:** Another language model found that `localAddress` or `connectionTimeout=0` in `mail.url` then stopped all mail. With a local address, Node.js
+  asks the lookup for one address, and it returned a list. The test is `mail.test.ts`, "sends to a host name with the connection options of mail.url".
 - **Rejected:** Replacing `dns.lookup` in the whole process. The database could then get an outdated address, or one from DNS that `/etc/hosts` overrides, and its connection may have no TLS.

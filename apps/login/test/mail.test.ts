@@ -53,6 +53,20 @@ it("retries a message unless the server refuses its recipient", async () => {
   }
 });
 
+it("sends to a host name with the connection options of mail.url", async (context) => {
+  const server = new SMTPServer({ disabledCommands: ["AUTH", "STARTTLS"] });
+  const listener = server.listen(0, "127.0.0.1");
+  context.after(() => server.close());
+  await once(listener, "listening");
+  for (const option of ["localAddress=127.0.0.1", "connectionTimeout=0"]) {
+    const url = `smtp://localhost:${(listener.address() as AddressInfo).port}?${option}`;
+    const mailer = new Mailer({ name: "Shop", mail: { url, from: "shop@example.com" } } as Config);
+    const failure = await mailer.send({ to: "alice@example.com", template: "deleted" });
+    mailer.close();
+    assert.equal(failure, undefined, option);
+  }
+});
+
 function defineTests(database: DatabaseName): void {
   const deployment = new Deployment();
   let proxy: TcpProxy;

@@ -109,12 +109,16 @@ export function getCachedAddresses(host: string): LookupAddress[] | undefined {
 }
 
 /**
- * The `lookup` option of a socket that has `autoSelectFamily`. All its names share one `dns.lookup`, and
+ * The `lookup` option of a socket. All its names share one `dns.lookup`, and
  * may get an outdated address, so use it only for a fixed set of servers that the protocol authenticates.
  */
-export const lookUpAddresses: LookupFunction = (host, _options, callback) => {
+export const lookUpAddresses: LookupFunction = (host, { all, family }, callback) => {
   resolveHost(host).then(
-    (addresses) => callback(null, addresses),
+    (addresses) => {
+      if (all) return callback(null, addresses);
+      const first = addresses.find((entry) => entry.family === family) ?? addresses[0];
+      callback(null, first?.address ?? "", first?.family);
+    },
     (error: Error) => callback(error, []),
   );
 };

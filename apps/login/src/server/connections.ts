@@ -2,7 +2,7 @@
 // `dns.lookup`, so that an unanswered name leaves Node.js's other lookup to the database.
 
 import { once } from "node:events";
-import { connect, type Socket } from "node:net";
+import { connect, isIP, type Socket } from "node:net";
 
 import { lookUpAddresses } from "splitpass/server";
 import { Agent, fetch, type RequestInit } from "undici";
@@ -18,7 +18,8 @@ export async function connectSocket(
   target: { host: string; port: number; localAddress?: string },
   timeoutMs: number,
 ): Promise<Socket> {
-  const socket = connect({ ...target, ...SOCKET_OPTIONS, keepAlive: true });
+  const family = isIP(target.localAddress ?? "");
+  const socket = connect({ ...target, family, ...SOCKET_OPTIONS, keepAlive: true });
   try {
     await once(socket, "connect", { signal: AbortSignal.timeout(timeoutMs) });
     return socket;

@@ -86,7 +86,8 @@ export class Mailer {
         connectionTimeout,
       } = options as SmtpOptions;
       const port = Number(options.port) || (secure ? 465 : 587);
-      connectSocket({ host, port, localAddress }, Number(connectionTimeout)).then(
+      const timeoutMs = connectionTimeout || TIMEOUTS_MS.connectionTimeout;
+      connectSocket({ host, port, localAddress }, timeoutMs).then(
         (connection) => callback(null, { connection }),
         (error: Error) => callback(error),
       );
