@@ -8,4 +8,6 @@
 - **Cost:** Repeating an import names each banned user whom support has resumed since.
 - **Tests:** `transitions.test.ts`, "gives a legacy password no ticket after the import's suspension ends". `commands.test.ts`, "rejects a ban of a user who is already
   imported without one". Both failed before the fix.
+- **A regression of the fix:** `resume-account` then also revoked tickets, and advised `suspend-account` if that failed. Another language model found it. The test is "warns of unrevoked tickets at a
+  suspension without operators, but not at its end".
 - **Rejected:** Suspending the existing account. A repeated old file would then undo support's `resume-account`.

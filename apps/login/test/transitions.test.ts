@@ -82,6 +82,18 @@ function defineTests(database: DatabaseName): void {
     assert.ok(!deployment.notices.tokens.has(getSessionId(unchangedTokens)));
   });
 
+  it("warns of unrevoked tickets at a suspension without operators, but not at its end", async () => {
+    const { email } = await deployment.createUser();
+    await deployment.cluster.stopOperators(1, 2, 3);
+    try {
+      assert.match((await deployment.runCommand("suspend-account", email)).stdout, /not revoked/);
+      const { stdout } = await deployment.runCommand("resume-account", email);
+      assert.equal(stdout, "The account can log in again.\n");
+    } finally {
+      await deployment.cluster.startOperators(1, 2, 3);
+    }
+  });
+
   describe("a transition", { concurrency: CONCURRENCY }, () => {
     for (const [index, command] of ["suspend-account", "set-address"].entries()) {
       it(`gives a legacy password no ticket after ${command}`, async () => {

@@ -120,7 +120,7 @@ async function changeAccount(
   await recordEvent({ accounts, database }, row.id, event, "support");
   const json = { result: event, subject: row.id, email: row.email };
   try {
-    if (changes.is_reset_guarded) {
+    if (event !== "resumed" && changes.is_reset_guarded) {
       await (await openCluster(config, database)).revokeTickets(account.username);
     }
     return { json, text };
