@@ -277,6 +277,7 @@ async fn serve_request(
                 )
                 .into());
             }
+            server.node.collect_copies().await;
             let store = Arc::clone(&server.store);
             tokio::task::spawn_blocking(move || store.write_backup(Path::new(&destination)))
                 .await??;

@@ -65,6 +65,8 @@ pub enum PeerRequest {
     },
     /// Answered by [`PeerResponse::Copies`].
     GetCopies(Vec<StateId>),
+    /// Answered by [`PeerResponse::Done`] once the sender's operator has all copies of the receiver's shares.
+    SendCopies,
 }
 
 /// The answer to a [`PeerRequest`].

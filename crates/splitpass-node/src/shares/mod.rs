@@ -189,6 +189,15 @@ pub(super) async fn handle_peer_request(
         PeerRequest::HoldCopies { owner, copies } => {
             copy_holder::hold_copies(node, sender, owner, &copies).await
         }
+        PeerRequest::SendCopies if sender == node.operator => {
+            Err(Refusal::InvalidRequest(format!("operator {sender} holds no copies of its own")))
+        }
+        PeerRequest::SendCopies => {
+            match replication::run_pass(node, sender, Duration::ZERO).await {
+                Ok(()) => Ok(PeerResponse::Done),
+                Err(error) => Err(Refusal::NotReady(error.to_string())),
+            }
+        }
         PeerRequest::GetCopies(states) => {
             copy_holder::read_copies(node, sender, &states).await.map(PeerResponse::Copies)
         }

@@ -91,7 +91,7 @@ pub(crate) async fn maintain_copies(node: Arc<Node>) {
 }
 
 /// Sends `peer` the copies that it lacks. Skips each partition that had none less than `max_age` ago.
-async fn run_pass(
+pub(super) async fn run_pass(
     node: &Arc<Node>,
     peer: OperatorIndex,
     max_age: Duration,

@@ -223,15 +223,41 @@ fn passwords_survive_three_lost_disks_right_after_rotate_erase() {
     }
     (1..=3).for_each(|operator| _ = administer(&cluster, operator, &["rotate", "erase"]));
     (1..=3).for_each(|operator| cluster.wipe_node(operator, 1));
-    (1..=3).for_each(|operator| cluster.spawn_node(operator, 1));
-    for operator in 1..=3 {
-        let accept_loss = || cluster.run_operator(operator, &["accept-data-loss", "--yes"]);
-        wait_until("the node accepts the loss", || accept_loss().code == Some(0));
-    }
-    cluster.start_operators(&[1, 2, 3]);
+    accept_loss(&cluster, &[1, 2, 3]);
     for username in USERNAMES {
         cluster.login_through("1,2,3", username, PASSWORD).assert_result("ok");
     }
+}
+
+#[test]
+fn backup_right_after_a_rebuild_restores_the_shares_of_all_operators() {
+    let cluster = TestCluster::start();
+    register_accounts(&cluster);
+    for operator in 1..=4 {
+        for step in ROTATION_STEPS.into_iter().chain([&["rotate", "erase"][..]]) {
+            administer(&cluster, operator, step);
+        }
+    }
+    cluster.wipe_node(5, 1);
+    cluster.start_node(5, 1);
+    let path = cluster.build_path("backup");
+    cluster.run_node_command(5, 1, &["backup", &path]).assert_success();
+    (1..=5).for_each(|operator| cluster.wipe_node(operator, 1));
+    cluster.run_node_command(5, 1, &["restore", &path]).assert_success();
+    accept_loss(&cluster, &[1, 2, 3, 4, 5]);
+    for username in USERNAMES {
+        cluster.login_through("1,2,3", username, PASSWORD).assert_result("ok");
+    }
+}
+
+/// Starts the nodes of `operators`, accepts their loss, and waits until they are ready.
+fn accept_loss(cluster: &TestCluster, operators: &[u8]) {
+    operators.iter().for_each(|operator| cluster.spawn_node(*operator, 1));
+    for &operator in operators {
+        let run = || cluster.run_operator(operator, &["accept-data-loss", "--yes"]);
+        wait_until("the node accepts the loss", || run().code == Some(0));
+    }
+    cluster.start_operators(operators);
 }
 
 /// Starts operator 5, which cannot recover its three shares, and checks that it is not ready for that reason.

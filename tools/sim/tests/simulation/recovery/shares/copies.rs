@@ -140,6 +140,23 @@ fn backup_from_before_a_resharding_restores_the_shares_of_all_operators() {
 }
 
 #[test]
+fn node_that_has_just_rebuilt_collects_the_copies_beside_a_silent_peer() {
+    let fixture = Fixture::new(0, ACCOUNT_COUNT);
+    rotate_with_copies(&fixture);
+    fixture.advance_time(MINUTE);
+    wipe_nodes(&fixture, &[5]);
+    fixture.block_on(fixture.wait_until_ready());
+    fixture.pause(get_name(4));
+    let list_counts = || [1, 2, 3].map(|owner| fetch_copies(&fixture, owner, 5).len());
+    assert_ne!(list_counts(), [ACCOUNT_COUNT; 3]);
+
+    let (node, start_time) = (fixture.get_node(get_name(5)), fixture.scheduler.get_elapsed_time());
+    fixture.block_on(node.collect_copies());
+    assert!(fixture.scheduler.get_elapsed_time() - start_time < 20 * SECOND);
+    assert_eq!(list_counts(), [ACCOUNT_COUNT; 3]);
+}
+
+#[test]
 fn erasure_voids_earlier_copies_and_keeps_those_under_the_next_key() {
     let fixture = Fixture::with_partitions(0, ACCOUNT_COUNT, 1);
     rotate_with_copies(&fixture);
