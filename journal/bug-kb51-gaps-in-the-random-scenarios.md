@@ -1,0 +1,16 @@
+# Random scenarios were seldom swept, and left out three kinds of fault
+
+**Found by** a language model that read the record of test results (KB51). About a dozen of 30,000 seeds had failed, the last long sweep was 174 commits old, and no random scenario had share recovery, forged
+hints in datagrams or rate limits.
+
+| Gap | State |
+|---|---|
+| Failing seeds | [bug-ns1-failing-seeds.md](bug-ns1-failing-seeds.md) has the causes and fixes of those found at 339ba26. |
+| Share recovery | Closed. A fifth of the scenarios [replace operators and erase keys](bug-kb03-share-recovery-races.md) beside the other faults, and check every operator's share of four dormant accounts at the end. An erasure now also waits for the [copies](bug-kb04-three-lost-disks-without-old-keys.md). |
+| Forged hints | Random relays forge each kind of hint. Nobody forges one in a datagram. |
+| Rate limits | Still absent. `ingress/limits.rs` has directed tests. |
+
+No random scenario loses three disks at once, so only the directed tests in `recovery::shares::copies` depend on a copy.
+
+**Sweep.** With the copies, 1,499 of the seeds 0 to 1,499 passed. In seed 896, which loses no share, a correct login with a ticket was throttled after a power loss at all operators. A seed repeats its run only with the
+code that it failed on.
