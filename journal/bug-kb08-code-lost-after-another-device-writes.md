@@ -29,7 +29,8 @@ and `change_on_the_device_of_a_backup_replaces_its_key` guard the other directio
 
 **Backups of 339ba26 and dd16367** are under the export key, whose 32 bytes do not fit the nonce. A change on another device now makes its device key's seed that
 key XOR a pad from its own export key, and a login looks for a backup under it too. The seed stays unpredictable without the new password, no format changes, and a
-login reads one more item. `code_in_the_earlier_format_outlasts_a_change_on_another_device` was an expected failure.
+login reads one more item. `code_in_the_earlier_format_outlasts_a_change_on_another_device` was an expected failure. With the real programs, a reset by either
+release was killed, another device changed the password, and the first then printed a code that worked. With 0.3.0 for those two steps it printed none.
 
 **Open: that covers one change only.** A second change cannot tell whether the seed or the export key is the one to pass on, and has room for one. A refresh must keep the seed,
 and gets another export key. A pad that it could keep would derive from the password, and make the device's files an offline test of it. The two `known_issue_code_in_the_earlier_format_*` tests

@@ -169,4 +169,5 @@ messages, so the build uses `shallow`.
 
 The fixes to device keys, recovery codes and outdated copies of `cluster.json` raised the archive from 335 KB to 353 KB. Those to downloads, name
 resolution and calls that never settled raised it to 362 KB. The test's limit rose with them, to 364 KB. Proofs of passwords, commitments, inherited backup
-keys and the device's key log raised it to 381 KB, and the limit to 385 KB.
+keys and the device's key log raised it to 381 KB, and the limit to 385 KB. Later fixes, such as revoked tickets and the token in the ClientHello, raised
+them to 389 and 395 KB.

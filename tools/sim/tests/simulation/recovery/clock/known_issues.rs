@@ -12,7 +12,8 @@ fn three_operators_that_are_cut_off_from_each_other_serve_after_a_clock_step() {
         assert_eq!(log_in(simulation, &[1, 2, 3], OLD_PASSWORD).await, "ok");
         simulation.get_clock(get_name(1)).set_wall_offset(2000);
         let code = log_in(simulation, &[1, 2, 3], OLD_PASSWORD).await;
-        assert_eq!(code, "ok", "a clock step stops logins at three reachable operators");
+        assert_ne!(code, "unavailable", "a clock step stops logins at three reachable operators");
+        assert_eq!(code, "ok");
     });
 }
 
@@ -27,6 +28,7 @@ fn node_that_starts_with_a_fast_clock_beside_only_two_peers_commits_a_change() {
         simulation.sleep(MINUTE).await;
         assert_eq!(log_in(simulation, &[1, 2, 3], OLD_PASSWORD).await, "ok");
         let code = change_password(simulation, &[1, 2, 3]).await;
-        assert_eq!(code, "ok", "a clock that only two peers have seen blocks writes");
+        assert_ne!(code, "unavailable", "a clock that only two peers have seen blocks writes");
+        assert_eq!(code, "ok");
     });
 }
