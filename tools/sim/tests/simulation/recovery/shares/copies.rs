@@ -264,3 +264,17 @@ fn complete_copies_are_not_sent_again() {
     fixture.advance_time(10 * MINUTE);
     assert_eq!(transfer_count.load(Ordering::Relaxed), 0);
 }
+
+#[test]
+#[should_panic(expected = "the backup lacks the copies of the stopped operator")]
+fn known_issue_node_that_rebuilds_beside_a_stopped_operator_collects_its_copies() {
+    let fixture = Fixture::with_commitments(0, ACCOUNT_COUNT, Commitments::All);
+    rotate_with_copies(&fixture);
+    fixture.crash(get_name(4));
+    wipe_nodes(&fixture, &[5]);
+    fixture.advance_time(MINUTE);
+    fixture.block_on(fixture.get_node(get_name(5)).collect_copies());
+    assert_eq!(fetch_copies(&fixture, 1, 5).len(), ACCOUNT_COUNT);
+    let copy_count = fetch_copies(&fixture, 4, 5).len();
+    assert_eq!(copy_count, ACCOUNT_COUNT, "the backup lacks the copies of the stopped operator");
+}
