@@ -42,6 +42,8 @@ HTTPS. A datagram that arrives second now counts for the route too.
 | One or two operators evaluate, and no third. | Two malicious operators could complete the guess and deny it. Each operator keeps at most 3 such entries without a reservation. |
 | A login overlaps a change, or its start is withheld until after one. | The old password is then a wrong guess at the new credential. A proof under the old key must not remove it, or a thief with the old password would guess freely. |
 
+The expected failures are `logins_that_end_between_their_rounds_throttle_no_account`, `login_without_a_quorum_leaves_no_entry` and `login_that_a_change_overtakes_leaves_no_entry`.
+
 **Rejected: a later success vouches for the client's earlier attempts.** It must compare the passwords, or a guesser at the same client gets its
 guesses back. The comparison needs the blinds or the OPRF outputs in the storage, which are tests of the password without Argon2id. Whether the
 client then vouches is also a test, and one that nobody has counted if the earlier start was throttled. And no success comes once the limit is full.

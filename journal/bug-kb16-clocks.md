@@ -27,7 +27,8 @@ steps back by 20 s, not 2 s.
 ## What remains
 
 - **Downtime or a suspension without witnesses.** The node has only its own wall clock, and a step of that would free every entry.
+  `entries_expire_during_the_downtime_of_a_node_that_is_cut_off` is the expected failure.
 - **A step forward at a node that is cut off.** A machine that resumes from a snapshot sees the same jump, and may lack a change that it has acknowledged since. Only a peer can show that.
   Treating the step as a restart, as a reviewing model proposed, would turn that refusal into a login with the old password, so it was not built.
-  `three_operators_that_are_cut_off_from_each_other_serve_after_a_clock_step` is the expected failure.
+  `three_operators_that_are_cut_off_from_each_other_serve_after_a_clock_step` is the expected failure, and the reproduction still shows it.
 - **A step back by over 15 s.** It may correct a clock that was that far ahead, and the guess bound needs clocks within C.

@@ -14,6 +14,7 @@ Tokens, clients and verifiers are unchanged.
 
 **Cost.** The attempts row has 56 more bytes per attempt, in format version 6. A node needs up to 50 MB more memory. An operator that gets only the token, as the two slowest do through a
 relay, asks its peers about that login and writes the row once more. One that is cut off from its peers throttles an account after L such logins in an hour.
+So can one beside a signer that stops or lies, if the client is too old to send its signature.
 
 **Tests.** `writes::two_states`. Its first test replaces the expected failure, and also covers a token that precedes the guess and peers' confirmations. The second has the copied credential.
 
@@ -28,3 +29,4 @@ relay, asks its peers about that login and writes the row once more. One that is
 - The two states themselves. `malicious_proposer_cannot_certify_two_states_for_one_version` stays an expected failure.
 - A peer of an earlier release cannot name a credential, and counts as agreeing. Otherwise logins by old clients would fill the limit during a rolling upgrade. The fix holds once at most one honest peer is outdated.
 - A takeover does not transfer the evaluations, so each gives this attacker that node's L once more. A malicious source could already withhold entries there.
+  `known_issue_guesses_at_a_credential_that_is_installed_again_outlast_rebuilds` is the expected failure.

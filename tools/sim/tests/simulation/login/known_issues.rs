@@ -31,6 +31,31 @@ fn logins_that_end_between_their_rounds_throttle_no_account() {
 }
 
 #[test]
+#[should_panic(expected = "a correct login without a quorum leaves entries")]
+fn login_without_a_quorum_leaves_no_entry() {
+    let fixture = Fixture::new(12);
+    ALL[2..].iter().for_each(|operator| fixture.simulation.crash((*operator).into()));
+    let result = fixture.block_on(fixture.login(PASSWORD));
+    assert!(matches!(result, Err(ClientError::Unavailable(_))), "{result:?}");
+    fixture.restart_all();
+    fixture.block_on(fixture.login(PASSWORD)).expect("all operators run");
+    fixture.sleep(2 * CONTEXT_LIFETIME);
+    assert_eq!(fixture.count_attempts(), [0; 5], "a correct login without a quorum leaves entries");
+}
+
+#[test]
+#[should_panic(expected = "a correct login that a change overtakes leaves entries")]
+fn login_that_a_change_overtakes_leaves_no_entry() {
+    let fixture = Fixture::new(13);
+    let mut login = fixture.prepare_guess(PASSWORD);
+    fixture.change_password("new password");
+    fixture.block_on(login.request_reserved_evaluations(&ALL));
+    fixture.sleep(2 * CONTEXT_LIFETIME);
+    let message = "a correct login that a change overtakes leaves entries";
+    assert_eq!(fixture.count_attempts(), [0; 5], "{message}");
+}
+
+#[test]
 #[should_panic(expected = "simultaneous correct logins are throttled")]
 fn simultaneous_logins_on_a_slow_network_are_not_throttled() {
     let fixture = Fixture::new(3);

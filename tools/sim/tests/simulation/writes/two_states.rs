@@ -4,7 +4,7 @@ use futures::FutureExt as _;
 use futures::future::ready;
 use splitpass_node::{PeerRequest, login};
 use splitpass_protocol::Nonce;
-use splitpass_protocol::account::WriteValue;
+use splitpass_protocol::account::{Credential, WriteValue};
 use splitpass_protocol::encoding::encode;
 use splitpass_protocol::message::{Refusal, Request};
 use splitpass_protocol::statement::{Certified, Statement};
@@ -95,28 +95,50 @@ fn tokens_and_peers_confirmations_of_one_state_free_no_guess_at_the_other() {
     }
 }
 
+/// Installs `copied`, guesses, installs a credential with the guessed password and logs in. Returns how
+/// often [`TARGETS`] evaluate the guess in 2L such rounds.
+///
 /// A change needs the password of only one of two states, so it may replace a credential whose password
 /// its author does not know.
-#[test]
-fn logins_after_a_change_free_no_guess_at_a_credential_that_is_installed_again() {
-    let fixture = create_fixture(5);
-    let [copied, own] = [NEW_PASSWORD, OTHER_PASSWORD].map(|it| fixture.deal_credential(it));
-    let install = |credential: &splitpass_protocol::account::Credential| {
+fn count_guesses_at_copy(fixture: &Fixture, copied: &Credential) -> usize {
+    let own = fixture.deal_credential(OTHER_PASSWORD);
+    let install = |credential: &Credential| {
         let value = WriteValue::Change(credential.clone());
         let decided = fixture.certify(&fixture.read_record(2), Some(&value), [1, 2, 3]);
         fixture.offer(2, &[decided]).expect("it is certified");
         fixture.wait_until_settled(&ALL_OPERATORS);
     };
     let make_guess = |_: &usize| {
-        install(&copied);
-        let mut login = prepare_login(&fixture, OTHER_PASSWORD);
-        let is_evaluated = is_evaluated(&fixture, &mut login);
+        install(copied);
+        let mut login = prepare_login(fixture, OTHER_PASSWORD);
+        let is_evaluated = is_evaluated(fixture, &mut login);
         install(&own);
-        send_token(&fixture, &complete_login(&fixture, &mut login));
+        send_token(fixture, &complete_login(fixture, &mut login));
         is_evaluated
     };
-    assert_eq!((0..2 * LIMIT).filter(make_guess).count(), LIMIT);
+    (0..2 * LIMIT).filter(make_guess).count()
+}
+
+#[test]
+fn logins_after_a_change_free_no_guess_at_a_credential_that_is_installed_again() {
+    let fixture = create_fixture(5);
+    assert_eq!(count_guesses_at_copy(&fixture, &fixture.deal_credential(NEW_PASSWORD)), LIMIT);
     fixture.log_in(&[2, 3, 4], OTHER_PASSWORD).expect("the guesses were at another credential");
+}
+
+#[test]
+#[should_panic(expected = "rebuilt nodes forget the guesses at a copied credential")]
+fn known_issue_guesses_at_a_credential_that_is_installed_again_outlast_rebuilds() {
+    let fixture = create_fixture(7);
+    let copied = fixture.deal_credential(NEW_PASSWORD);
+    assert_eq!(count_guesses_at_copy(&fixture, &copied), LIMIT);
+    for name in TARGETS.map(get_name) {
+        fixture.wipe(name);
+        fixture.start(name);
+        fixture.block_on(fixture.wait_until_ready());
+    }
+    let guess_count = count_guesses_at_copy(&fixture, &copied);
+    assert_eq!(guess_count, 0, "rebuilt nodes forget the guesses at a copied credential");
 }
 
 #[test]

@@ -32,3 +32,20 @@ fn node_that_starts_with_a_fast_clock_beside_only_two_peers_commits_a_change() {
         assert_eq!(code, "ok");
     });
 }
+
+#[test]
+#[should_panic(expected = "entries outlast a downtime that no peer confirms")]
+fn entries_expire_during_the_downtime_of_a_node_that_is_cut_off() {
+    let simulation = &start_with_account(13);
+    simulation.block_on(async {
+        exhaust_guesses(simulation, &[1, 2, 3]).await;
+        crash_nodes(simulation, &[1, 2, 3, 4, 5]);
+        simulation.sleep(62 * MINUTE).await;
+        simulation.partition(&[get_name(1)]);
+        start_nodes(simulation, &[1]);
+        simulation.sleep(10 * SECOND).await;
+        assert!(!is_refusing(simulation, 1).await);
+        let is_throttling = is_throttling(simulation, 1).await;
+        assert!(!is_throttling, "entries outlast a downtime that no peer confirms");
+    });
+}
