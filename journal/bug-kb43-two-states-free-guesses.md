@@ -13,8 +13,8 @@ credential: the node's own `KE3`, the client key's signature, or three peers (`G
 Tokens, clients and verifiers are unchanged.
 
 **Cost.** The attempts row has 56 more bytes per attempt, in format version 6. A node needs up to 50 MB more memory. An operator that gets only the token, as the two slowest do through a
-relay, asks its peers about that login and writes the row once more. One that is cut off from its peers throttles an account after L such logins in an hour.
-So can one beside a signer that stops or lies, if the client is too old to send its signature.
+relay, asks its peers about that login and writes the row once more. While no three peers name the credential, up to three such logins count against L there.
+The first version let them fill it: `bug-writefix3-01-residual-evaluations-throttle.md`.
 
 **Tests.** `writes::two_states`. Its first test replaces the expected failure, and also covers a token that precedes the guess and peers' confirmations. The second has the copied credential.
 

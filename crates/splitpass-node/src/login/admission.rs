@@ -38,6 +38,9 @@ pub(super) struct AdmissionRequest {
     pub is_claim: bool,
     /// Whether only the claim of an existing reservation may add an entry.
     pub needs_reservation: bool,
+    /// The residual evaluations at the current credential. They count toward [`Limits::immediate`], so
+    /// that logins which do not need this operator leave only a few.
+    pub residual_count: usize,
 }
 
 /// What an [`AdmissionRequest`] may do with the capacity that it now holds.
@@ -215,7 +218,7 @@ impl Queue {
             Some(reservation) => (Some(reservation.access.class).filter(is_permitted)?, false),
             None => {
                 let entries = log.list_counted(Some(key.attempt), limits);
-                let used_count = entries.len() + self.reservations.len();
+                let used_count = entries.len() + self.reservations.len() + request.residual_count;
                 let class = self.select_class(request.access, &entries, limits)?;
                 self.reserve(key.attempt, Access { class, ..request.access }, now);
                 if request.needs_reservation {
@@ -296,6 +299,7 @@ mod tests {
             access: Access { class, generation: 1 },
             is_claim: false,
             needs_reservation: false,
+            residual_count: 0,
         }
     }
 

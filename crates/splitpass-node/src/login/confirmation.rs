@@ -25,7 +25,7 @@ pub(super) struct ConfirmedAttempt {
     /// The highest version whose password it proved.
     pub version: u64,
     /// The latest credential under which this node has verified a proof itself.
-    credential: Option<CredentialId>,
+    pub credential: Option<CredentialId>,
 }
 
 /// Removes the attempt of a statement that three operators signed.
@@ -69,7 +69,12 @@ pub(super) fn list_credentials(
     attempts: &[AttemptId],
 ) -> Result<Vec<Option<CredentialId>>, Refusal> {
     check_count(attempts.len(), MAX_CHECKS_PER_REQUEST)?;
-    Ok(attempts.iter().map(|attempt| get_credential(node, attempt)).collect())
+    let retention = &node.login.retention;
+    retention.check_loaded()?;
+    let find_credential = |attempt| {
+        get_credential(node, attempt).or_else(|| retention.get_attempt(attempt)?.credential)
+    };
+    Ok(attempts.iter().map(find_credential).collect())
 }
 
 /// Returns whether a proof at `proved_version` shows that the same attempt was no guess at `key`.
@@ -145,8 +150,8 @@ pub(super) async fn sign_confirmations(
         let entry = &confirmations[*index];
         is_confirmed(node, entry)
             || retention
-                .get_version(&entry.attempt)
-                .is_some_and(|it| is_covered(node, &entry.account, entry.into(), it))
+                .get_attempt(&entry.attempt)
+                .is_some_and(|it| is_covered(node, &entry.account, entry.into(), it.version))
     };
     let indices: Vec<_> = (0..confirmations.len()).filter(is_known).collect();
 

@@ -196,6 +196,7 @@ async fn ask_peers(node: Arc<Node>, mut queries: Vec<PeerQuery>) -> Vec<PeerQuer
         match result {
             Ok(PeerResponse::ProvedCredentials(credentials)) => {
                 for (index, credential) in indices.into_iter().zip(credentials) {
+                    queries[index].answer_count += 1;
                     queries[index].credentials.extend(credential.map(|it| (operator, it)));
                 }
             }
@@ -291,7 +292,14 @@ fn finish_residual_query(node: &Node, query: &PeerQuery) {
             password_proof::apply_signatures(node, &confirmation, &query.client_signatures);
         is_removed = result == Ok(true);
     }
-    if !is_removed && !query.is_final {
+    if is_removed {
+        return;
+    }
+    let silent_count = OPERATOR_COUNT - 1 - query.answer_count - query.outdated_peer_count;
+    let witness_count = query.credentials.len() + query.outdated_peer_count;
+    if silent_count > 0 && witness_count + silent_count >= THRESHOLD {
+        reschedule(node, confirmation, UNREACHABLE_DELAY);
+    } else if !query.is_final {
         reschedule(node, confirmation, (3 * delay).min(MAX_DELAY));
     }
 }

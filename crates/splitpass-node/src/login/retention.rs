@@ -14,6 +14,7 @@ use splitpass_protocol::store::{StoreError, Table, WriteBatch};
 
 use super::attempts::{EntryKey, Limits};
 use super::confirmation::ConfirmedAttempt;
+use super::evaluations::CredentialId;
 use super::{CONFIRMED_LIFETIME, MAINTENANCE_INTERVAL};
 use crate::Node;
 use crate::expiring_map::ExpiringMap;
@@ -23,7 +24,7 @@ use crate::pacer::{Pacer, TABLE_COST};
 const SILENCE_THRESHOLD: Duration = Duration::from_secs(3);
 /// Attempts confirmed within this time of a silent peer's last contact are always kept.
 const LAST_CONTACT_MARGIN: Duration = Duration::from_secs(10);
-/// The most attempts in the in-memory index, at about 130 bytes each. The oldest is evicted.
+/// The most attempts in the in-memory index, at about 180 bytes each. The oldest is evicted.
 const MAX_RETAINED_COUNT: usize = 1 << 20;
 /// Attempts outside every such margin are kept only while the index has fewer than this.
 const MAX_OPTIONAL_COUNT: usize = 1 << 18;
@@ -35,9 +36,13 @@ const PAGE_LENGTH: usize = 16;
 /// A row's key: big-endian milliseconds on the aging clock, then the row's first attempt.
 type RowKey = [u8; 40];
 
+/// A row's value: attempts, and the credential that each proved. The second list is absent before format
+/// version 6.
+type Row = (Vec<EntryKey>, Vec<Option<CredentialId>>);
+
 /// The index of [`Table::Confirmations`]. Its insertion times are on the aging clock.
 pub(super) struct Retention {
-    versions: ExpiringMap<AttemptId, u64>,
+    versions: ExpiringMap<AttemptId, ConfirmedAttempt>,
     is_loaded: AtomicBool,
 }
 
@@ -52,8 +57,8 @@ impl Retention {
             .ok_or_else(|| Refusal::NotReady("loading stored confirmations".to_owned()))
     }
 
-    /// Returns the version whose password `attempt` proved.
-    pub(super) fn get_version(&self, attempt: &AttemptId) -> Option<u64> {
+    /// Returns what `attempt` proved.
+    pub(super) fn get_attempt(&self, attempt: &AttemptId) -> Option<ConfirmedAttempt> {
         self.versions.lock_shard(attempt).get(attempt).copied()
     }
 
@@ -61,9 +66,11 @@ impl Retention {
         self.versions.count_entries()
     }
 
-    fn index_row(&self, keys: &[EntryKey], stamp: Duration) {
-        for key in keys {
-            self.versions.lock_shard(&key.attempt).insert(key.attempt, key.version, stamp);
+    fn index_row(&self, (keys, credentials): &Row, stamp: Duration) {
+        for (index, &EntryKey { attempt, version }) in keys.iter().enumerate() {
+            let confirmed =
+                ConfirmedAttempt { version, credential: credentials.get(index).copied().flatten() };
+            self.versions.lock_shard(&attempt).insert(attempt, confirmed, stamp);
         }
     }
 }
@@ -79,9 +86,11 @@ pub(super) async fn load(node: &Node, pacer: &mut Pacer<'_>) {
             continue;
         };
         for (key, value) in &rows {
-            if let (Some(stamp_ms), Ok(keys)) = (key.first_chunk(), decode::<Vec<_>>(value)) {
-                retention.index_row(&keys, Duration::from_millis(u64::from_be_bytes(*stamp_ms)));
-                pacer.add_cost(keys.len() * TABLE_COST).await;
+            let row =
+                decode::<Row>(value).or_else(|_| decode(value).map(|keys| (keys, Vec::new())));
+            if let (Some(stamp_ms), Ok(row)) = (key.first_chunk(), row) {
+                retention.index_row(&row, Duration::from_millis(u64::from_be_bytes(*stamp_ms)));
+                pacer.add_cost(row.0.len() * TABLE_COST).await;
             }
             first_key = [key, &[0][..]].concat();
         }
@@ -109,16 +118,17 @@ pub(super) async fn retain_for_silent_peers(
         .min();
     let Some(first_time) = first_time else { return Ok(()) };
 
-    let build_key =
-        |attempt: &_, it: &ConfirmedAttempt| EntryKey { attempt: *attempt, version: it.version };
-    let keys = node.login.confirmed.collect_period(first_time..now, pacer, build_key).await;
+    let split_attempt = |attempt: &_, it: &ConfirmedAttempt| {
+        (EntryKey { attempt: *attempt, version: it.version }, it.credential)
+    };
+    let attempts = node.login.confirmed.collect_period(first_time..now, pacer, split_attempt).await;
     let stamp = node.get_aging_stamp();
-    for row in keys.chunks(MAX_ROW_LENGTH) {
-        let mut batch = WriteBatch::default();
-        batch.put(Table::Confirmations, &build_row_key(stamp, &row[0].attempt), &row);
+    for chunk in attempts.chunks(MAX_ROW_LENGTH) {
+        let (row, mut batch): (Row, _) = (chunk.iter().copied().unzip(), WriteBatch::default());
+        batch.put(Table::Confirmations, &build_row_key(stamp, &row.0[0].attempt), &row);
         node.store.write(batch)?;
-        retention.index_row(row, stamp);
-        pacer.add_cost(2 * row.len() * TABLE_COST).await;
+        retention.index_row(&row, stamp);
+        pacer.add_cost(2 * chunk.len() * TABLE_COST).await;
     }
     *retained_until = now;
     Ok(())
@@ -150,4 +160,14 @@ fn build_row_key(stamp: Duration, first_attempt: &AttemptId) -> RowKey {
     key[..8].copy_from_slice(&(stamp.as_millis() as u64).to_be_bytes());
     key[8..].copy_from_slice(&first_attempt.0);
     key
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn row_fixtures_are_unchanged() {
+        splitpass_fixtures::check_encoding::<Row>("version-6/row-confirmations");
+    }
 }

@@ -279,7 +279,13 @@ impl Start<'_> {
                 record.version,
                 request.timestamp,
             );
+        let mut log = AttemptLog::load(node, account)?;
+        let credential = credential::get_digest(record).into();
+        let residual_count = (log.iter_residual())
+            .filter(|it| it.credential == credential && it.attempt != self.attempt)
+            .count();
         let admission_request = AdmissionRequest {
+            residual_count,
             key: EntryKey { attempt: self.attempt, version: record.version },
             timestamp: request.timestamp,
             access: Access {
@@ -295,13 +301,17 @@ impl Start<'_> {
         };
         let key = admission_request.key;
         if confirmed_version.is_some_and(|it| confirmation::is_covered(node, account, key, it)) {
-            return Ok((snapshot, Decision::Admitted(Admission::Evaluate(Class::Open))));
+            let is_immediate = admission_request.is_claim
+                || residual_count < limits.immediate
+                || confirmation::get_credential(node, &self.attempt) == Some(credential);
+            let admission =
+                if is_immediate { Admission::Evaluate(Class::Open) } else { Admission::Reserve };
+            return Ok((snapshot, Decision::Admitted(admission)));
         }
         if let Purpose::Write(intent) = &request.purpose {
             self.check_unconfirmed_write(intent)?;
         }
 
-        let mut log = AttemptLog::load(node, account)?;
         snapshot.has_entry = log.find_entry(&self.attempt).is_some();
         if admission_request.access.class != Class::Open && log.resolve_proofs(limits) {
             log.store(node, account)?;
@@ -329,7 +339,6 @@ impl Start<'_> {
         if matches!(decision, Decision::Admitted(_) | Decision::Wait(_)) {
             self.progress = Progress::HoldsCapacity;
         }
-        let credential = credential::get_digest(&snapshot.record).into();
         let expiries = log.list_expiries_with_residual(Some(self.attempt), credential, limits);
         if matches!(decision, Decision::Admitted(_)) && expiries.len() >= limits.total {
             let retry_after_s = admission::compute_expiry_delay(node, expiries, limits);

@@ -8,6 +8,7 @@ use splitpass_protocol::account::{Credential, WriteValue};
 use splitpass_protocol::encoding::encode;
 use splitpass_protocol::message::{Refusal, Request};
 use splitpass_protocol::statement::{Certified, Statement};
+use splitpass_protocol::store::Table;
 use splitpass_sim::workload::HeldLogin;
 use splitpass_verifier::Challenge;
 
@@ -163,6 +164,31 @@ fn logins_that_only_a_token_confirms_use_up_no_limit_beside_current_and_earlier_
             assert!(is_evaluated(&fixture, &mut login), "{outdated_peers:?}");
             send_token(&fixture, &complete_login(&fixture, &mut login));
             fixture.advance_time(SECOND / 5);
+        }
+    }
+}
+
+#[test]
+fn logins_beside_two_operators_without_peers_leave_them_few_evaluations_and_none_after_healing() {
+    for is_token_early in [false, true] {
+        let fixture = create_fixture(8);
+        fixture.partition(&TARGETS.map(get_name));
+        for _ in 0..2 * LIMIT {
+            let mut login = prepare_login(&fixture, OLD_PASSWORD);
+            let token = complete_login(&fixture, &mut login);
+            is_token_early.then(|| send_token(&fixture, &token));
+            // A client claims no reservation that it does not need.
+            login.guess.request.claim_reservation = false;
+            is_evaluated(&fixture, &mut login);
+            send_token(&fixture, &token);
+        }
+        fixture.advance_time(120 * SECOND);
+        fixture.log_in(&[1, 2, 3], OLD_PASSWORD).expect("no password was wrong");
+        fixture.restart(get_name(4));
+        fixture.network.heal();
+        fixture.advance_time(SETTLEMENT_TIMEOUT);
+        for name in TARGETS.map(get_name) {
+            assert_eq!(fixture.get_disk(name).list_rows(Table::Attempts), [], "{is_token_early}");
         }
     }
 }
