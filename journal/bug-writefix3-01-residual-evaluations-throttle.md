@@ -10,6 +10,6 @@ store the credential with the confirmations for a silent peer, and the node asks
 
 **Cost.** A row of stored confirmations has up to 17 more bytes per attempt, in format version 6. An account with three logins in a second through a relay can need a third round trip.
 
-**Test.** `logins_beside_two_operators_without_peers_leave_them_few_evaluations_and_none_after_healing` got `throttled` before the fix.
+**Test.** `logins_beside_two_operators_without_peers_leave_them_few_evaluations_and_none_after_healing` got `throttled` before the fix. The reproduction no longer shows the bug.
 
 **Left.** `show-attempts` does not list residual evaluations, although its `has_capacity` includes them.
