@@ -1,4 +1,4 @@
-# A returning device with only HTTPS gets no priority (fixed up to three times the capacity)
+# A returning device with only HTTPS gets no priority (partly fixed)
 
 **Found by** a language model's [security review](security-review.md), as finding 49. The promise of priority was then narrowed to exclude these devices.
 
@@ -31,3 +31,7 @@ encrypted token, as one of datagrams did. A token buys a handshake, which costs 
 
 **What remains.** At four times the capacity, 35 of 268 such logins fail in the kernel's queue, in place of 248 of 278. Eight times the connections mend that, at a goodput of 0.77,
 and fail again at five times. `returning_devices_that_have_only_https_log_in_at_four_times_the_capacity` is expected to fail. A browser cannot set an ALPN name, and needs a relay.
+
+If all logins use HTTPS, three times their capacity fails 134 of 253 returning ones (`returning_devices_log_in_during_an_overload_by_handshakes_alone`, expected to fail). Accepting four times
+as many connections then too mended that in the model, but cost a quarter of the goodput in a mild overload. Real nodes near their capacity failed 433 of 4,860 logins with it and none without, in one
+run each on a busy machine. It was not kept.

@@ -54,6 +54,20 @@ fn returning_devices_that_have_only_https_log_in_at_four_times_the_capacity() {
     assert_eq!(count_https_failures(4.0), 0, "returning devices that have only HTTPS fail");
 }
 
+/// Handshakes make the capacity for such logins about a third of the nominal one.
+#[test]
+#[should_panic(expected = "returning devices fail in an overload by handshakes")]
+fn returning_devices_log_in_during_an_overload_by_handshakes_alone() {
+    let scenario = Scenario { speed: 0.25, ..build_scenario() };
+    let scenario = (scenario.with_load(0..14, 0.02, &[(LoginKind::Returning, 1.0)]))
+        .with_load(0..14, 1.0, &[(LoginKind::Correct, 1.0)])
+        .with_carrier(Carrier::Https);
+    let latencies = run_load(&scenario, 1).get_interval(ALL_SECONDS).returning_latencies;
+    assert!(latencies.len() > 200);
+    let failure_count = Interval::count_failures(&latencies);
+    assert_eq!(failure_count, 0, "returning devices fail in an overload by handshakes");
+}
+
 #[test]
 #[should_panic(expected = "p99 exceeds 300 ms in an interval of 5 s")]
 fn p99_stays_within_300_ms_beside_one_paused_and_one_slow_operator_with_stalls() {
