@@ -16,6 +16,9 @@ One user must not be able to make nodes unready, and has three ways to leave a s
 | Deals one helper no valid share | That helper says so. A peer that has marked its own share says so too. |
 | Seals two shares to erased keys, which the other three operators do not check | The record arrived outside a takeover. |
 
+A model that tested this fix noticed that a resharding dropped the mark, so two simultaneous ones could leave both successors unready. The successor now copies the marks with the shares. If both operators lose their disks
+at once, no mark survives, and they need `tolerated_missing_shares`.
+
 **Rejected.** A fraction of the accounts as the threshold: with open sign-up one user can exceed it in a small cluster. A mark in memory: a restart beside a stopped operator would lose it.
 
 **Cost.** A replaced operator is not ready until its recovery ends, and Kubernetes holds a rolling update meanwhile. Beside a stopped operator, a rebuilt node cannot yet tell a badly dealt credential from an earlier

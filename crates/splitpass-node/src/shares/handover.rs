@@ -45,11 +45,41 @@ pub(crate) async fn copy_shares(
             PeerResponse::EncryptedShares(shares) if shares.len() == states.len() => shares,
             _ => return Err(build_variant_error()),
         };
-        let shares: Vec<_> =
-            std::iter::zip(states, shares).filter_map(|(id, it)| Some((id, it?))).collect();
-        store_encrypted_shares(node, &shares).await.map_err(Refusal::from)?;
+        let (mut held_shares, mut lacking_states) = (Vec::new(), Vec::new());
+        for (id, share) in std::iter::zip(states, shares) {
+            match share {
+                Some(share) => held_shares.push((id, share)),
+                None => lacking_states.push(id),
+            }
+        }
+        store_encrypted_shares(node, &held_shares).await.map_err(Refusal::from)?;
+        if !lacking_states.is_empty() {
+            copy_marks(node, lacking_states, source).await?;
+        }
     }
     Ok(())
+}
+
+/// Marks those shares of `states` as possibly invalid that `source` has marked.
+async fn copy_marks(
+    node: &Node,
+    states: Vec<StateId>,
+    source: &NodeAddress,
+) -> Result<(), PeerError> {
+    let timeout = compute_handover_timeout(states.len() as u64);
+    let holdings =
+        match call_own_node(node, source, PeerRequest::GetCopies(states.clone()), timeout).await {
+            Ok(PeerResponse::Copies(holdings)) => holdings,
+            Ok(_) => return Err(build_variant_error()),
+            // The source runs an earlier release.
+            Err(PeerError::Refused(Refusal::InvalidRequest(_))) => return Ok(()),
+            Err(error) => return Err(error),
+        };
+    let marked = std::iter::zip(states, holdings).filter(|(_, it)| it.is_possibly_invalid);
+    let marked_states = Vec::from_iter(marked.map(|(id, _)| (id, ())));
+    let result =
+        store_in_chunks(node, &marked_states, |_, _, ()| LocalShare::PossiblyInvalid).await;
+    Ok(result.map(drop).map_err(Refusal::from)?)
 }
 
 /// Stores those of `shares`, from another node of this operator, that this node lacks.

@@ -21,6 +21,15 @@ fn register_modified(
     record
 }
 
+/// Registers an account whose shares for operators 4 and 5 name key epoch 0.
+fn register_with_erased_keys(fixture: &Fixture) {
+    register_modified(fixture, "mallory", |account, credential| {
+        credential.header.key_epochs[3..].fill(0);
+        let shares = [(); 5].map(|()| Share::from_bytes(&[1; Share::LENGTH]).expect("it is valid"));
+        fixture.reseal_shares(account, credential, &shares, &[1, 2, 3]);
+    });
+}
+
 #[test]
 fn node_awaits_its_shares_beside_a_stopped_operator_and_then_recovers_them() {
     let fixture = Fixture::with_commitments(0, 5, Commitments::None);
@@ -63,14 +72,28 @@ fn badly_dealt_credentials_keep_no_replaced_operator_from_being_ready() {
 fn credential_that_is_sealed_to_erased_keys_ends_no_readiness() {
     let fixture = Fixture::new(0, 0);
     fixture.rotate_and_erase_keys();
-    register_modified(&fixture, "mallory", |account, credential| {
-        credential.header.key_epochs[3..].fill(0);
-        let shares = [(); 5].map(|()| Share::from_bytes(&[1; Share::LENGTH]).expect("it is valid"));
-        fixture.reseal_shares(account, credential, &shares, &[1, 2, 3]);
-    });
+    register_with_erased_keys(&fixture);
     for _ in 0..60 {
         assert!((4..=5).all(|it| fixture.count_missing_shares(it) == 1));
         assert!((1..=5).all(|it| !is_awaiting_shares(&fixture, it)));
         fixture.advance_time(SECOND);
+    }
+}
+
+#[test]
+fn successors_of_two_simultaneous_reshardings_keep_the_marks_of_possibly_invalid_shares() {
+    let fixture = Fixture::new(0, 0);
+    fixture.rotate_and_erase_keys();
+    register_with_erased_keys(&fixture);
+    let names = [4, 5].map(|operator| NodeName::new(operator, 2));
+    // No helper can supply the mark before both previous owners have deleted theirs.
+    block_recoveries(&fixture);
+    names.into_iter().for_each(|name| add_node(&fixture, name, &[2]));
+    fixture.advance_time(MINUTE);
+    fixture.network.clear_interceptor();
+    fixture.advance_time(MINUTE);
+    for node in names.map(|name| fixture.get_node(name)) {
+        assert_eq!(node.count_shares().missing_count, 1);
+        assert!(!node.is_awaiting_shares(), "one user's credential keeps a successor unready");
     }
 }
