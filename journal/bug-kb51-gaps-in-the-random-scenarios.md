@@ -12,5 +12,4 @@ hints in datagrams or rate limits.
 
 No random scenario loses three disks at once, so only the directed tests in `recovery::shares::copies` depend on a copy.
 
-**Sweep.** With the copies, 1,499 of the seeds 0 to 1,499 passed. In seed 896, which loses no share, a correct login with a ticket was throttled after a power loss at all operators. A seed repeats its run only with the
-code that it failed on.
+**Sweep.** With the copies, 1,499 of the seeds 0 to 1,499 passed. Seed 896 failed because one operator answered `Busy` to [a ticket that was 1 ms ahead](bug-kb51-ticket-ahead-throttles.md).

@@ -67,8 +67,9 @@ pub(crate) fn verify_ticket(
     if now >= claims.expiry || claims.issued_at > now + MAX_AUTHORIZATION_LIFETIME {
         return Err(TicketError::OutsideValidity.into());
     }
-    // The registrar's clock is slightly ahead, so the client's retry will succeed.
-    if claims.issued_at > now {
+    // The registrar's clock is slightly ahead, so the client's retry will succeed. An `admit` ticket
+    // works at once, because it orders no write.
+    if claims.issued_at > now && action != Action::Admit {
         return Err(Refusal::ClockSkew);
     }
     let is_signed = is_ticket_signed(node, proof, account, input);

@@ -248,9 +248,6 @@ impl Start<'_> {
         match tickets::verify_ticket(self.node, ticket, Action::Admit, &self.account, &input) {
             Ok(()) => Ok(Class::Ticket),
             Err(Refusal::InvalidTicket(_)) => Ok(Class::Open),
-            // The ticket is about to become valid. A client retries `ClockSkew` only if its own
-            // timestamp is stale, and would reject the password without this operator.
-            Err(Refusal::ClockSkew) => Err(Refusal::Busy),
             Err(refusal) => Err(refusal),
         }
     }

@@ -187,6 +187,26 @@ fn ticket_that_is_ahead_of_the_third_honest_operator_does_not_reject_the_passwor
 }
 
 #[test]
+fn wrong_password_with_a_ticket_that_is_ahead_is_rejected_beside_a_full_disk() {
+    let fixture = Fixture::new(9);
+    fill_part(&fixture, |_| {});
+    fixture.get_disk(ALL[4].into()).set_failing(true);
+    let ticket = fixture.issue_ticket_at(USERNAME, Action::Admit, fixture.get_time() + SECOND / 50);
+    assert_eq!(fixture.log_in("typo", Some(&ticket)).unwrap_err(), ClientError::InvalidCredentials);
+}
+
+#[test]
+fn ticket_admits_from_4_s_before_its_issue_time() {
+    let fixture = Fixture::new(9);
+    fill_part(&fixture, |_| {});
+    for (lead, expected_count) in [(5 * SECOND, 0), (4 * SECOND - SECOND / 10, 1)] {
+        let ticket = fixture.issue_ticket_at(USERNAME, Action::Admit, fixture.get_time() + lead);
+        let count = count_guesses(&fixture, [&ALL[..]], |guess| guess.add_ticket_proof(&ticket));
+        assert_eq!(count, expected_count, "{lead:?}");
+    }
+}
+
+#[test]
 fn repetition_without_a_ticket_does_not_renew_an_entry_in_the_ticket_holders_part() {
     let fixture = Fixture::new(9);
     fill_part(&fixture, |_| {});
