@@ -35,8 +35,9 @@ in a million, was "corrected" to that row. A truncation that took the tables' ro
 The digest is two sums over the rows' hashes, so it verifies the other rows of a leaf beside one lost row. A start that has lost a branch or a root copies the current
 leaves, under one damaged range.
 
-**Cost.** Format 6. A lookup makes one more small read for each page, and a transaction of a checkpoint two more syncs and up to two small writes for each changed page. None of that was
-measured. The first start after the upgrade reads the whole database. Two lost rows on one page now count as a corrupt page, which needs a restart.
+**Cost.** Format 6. A lookup makes one more small read for each page, and a transaction of a checkpoint two more syncs and up to two small writes for each changed page. The store's example
+`measure` with 400,000 accounts ran three times with and without the fix, on 32 cores of an AMD EPYC. In the medians a read went from 13.6 to 19.4 us, the wait for durability at p99 from 4.1 to 5.3 ms, a cold
+start from 2.6 to 3.2 s, and the run's processor time from 122 to 148 s. The run took 114 s in place of 102 s. Whole nodes were not measured. The first start after the upgrade reads the whole database. Two lost rows on one page now count as a corrupt page, which needs a restart.
 
 **What the digests trust.** They are computed from the page cache just after each commit, and from the disk at the upgrade, after a crash between the two, or if the file is lost.
 A page that is already outdated at that moment passes.
