@@ -34,12 +34,13 @@ impl DatabaseFile {
         }
     }
 
-    /// Fails if the file is unsafe to map, or has lost a table, which LMDB would create anew.
+    /// Fails if the file is unsafe to map or to write, or has lost a table, which LMDB would create anew.
     pub(crate) fn check_mappable(&self) -> Result<()> {
         self.read_unchanged(|pages| {
             pages.check_length()?;
             // This table is created last.
             if pages.find_optional_tree(STATE_NAME)?.is_some() {
+                pages.check_internal_pages()?;
                 read_state_rows(pages)?;
                 for table in Table::ALL {
                     pages.find_tree(&get_table_name(table))?;

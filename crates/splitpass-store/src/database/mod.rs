@@ -381,12 +381,14 @@ impl Database {
         self.update_trees()
     }
 
-    /// Fails unless the digests describe the last transaction. The caller holds the writer's lock.
+    /// Fails unless the digests describe the last transaction, and the pages that every transaction
+    /// reads match them. The caller holds the writer's lock.
     fn begin_transaction<'a>(
         &self,
         environment: &'a Environment,
     ) -> Result<RwTxn<'a>, DatabaseError> {
         self.digests.record_transaction(&self.file)?;
+        self.read_pages()?.check_internal_pages()?;
         Ok(environment.handle.write_txn()?)
     }
 

@@ -178,6 +178,17 @@ impl<'a> PageFile<'a> {
         self.visit_tree(self.find_tree(name)?.root, first_key, 0, &mut visit)
     }
 
+    /// Checks the pages from which LMDB reads the root of each table.
+    pub(super) fn check_main_tree(&self) -> Result<()> {
+        let mut accept_leaf = |_: &[Node]| Ok(ControlFlow::Continue(()));
+        self.visit_tree(self.main_tree.root, &[], 0, &mut accept_leaf).map(drop)
+    }
+
+    /// Returns the id of the file's last transaction, which may be later than [`Self::transaction_id`].
+    pub(super) fn read_last_transaction_id(&self) -> Result<u64> {
+        Ok(Self::read(self.file)?.transaction_id)
+    }
+
     /// Returns the tree of the table `name`, which must exist.
     pub(super) fn find_tree(&self, name: &str) -> Result<Tree> {
         let build_error = || DatabaseError::Corrupt(format!("the table {name} is missing"));

@@ -32,6 +32,8 @@ pub(super) struct Trees {
     digests: Option<Arc<DigestFile>>,
     page_bytes: usize,
     file_page_count: u64,
+    transaction_id: u64,
+    main_tree: Tree,
     by_table: Vec<Tree>,
 }
 
@@ -55,6 +57,8 @@ impl Trees {
             digests: pages.digests.map(|_| Arc::clone(digests)),
             page_bytes: pages.page_bytes,
             file_page_count: pages.file_page_count,
+            transaction_id: pages.transaction_id,
+            main_tree: pages.main_tree,
         })
     }
 
@@ -64,6 +68,8 @@ impl Trees {
 
     /// Checks the leaves that hold `key` and its two neighbors. Returns the last of them.
     pub(super) fn check_key(&self, table: Table, key: &[u8]) -> Result<Option<Leaf>> {
+        // LMDB reads the table's root again in each transaction.
+        self.get_pages().check_main_tree()?;
         let Some(leaf) = self.visit_path(table, |separator| separator <= key, accept_leaf)? else {
             return Ok(None);
         };
@@ -133,6 +139,13 @@ impl Trees {
         Ok(())
     }
 
+    fn get_pages(&self) -> PageFile<'_> {
+        let mut pages = PageFile::with_size(&self.file, self.page_bytes, self.file_page_count);
+        pages.digests = self.digests.as_deref();
+        (pages.transaction_id, pages.main_tree) = (self.transaction_id, self.main_tree);
+        pages
+    }
+
     fn check_previous_leaf(
         &self,
         table: Table,
@@ -163,8 +176,7 @@ impl Trees {
         is_passed: impl Fn(&[u8]) -> bool,
         visit: impl LeafVisitor,
     ) -> Result<Option<Leaf>> {
-        let mut pages = PageFile::with_size(&self.file, self.page_bytes, self.file_page_count);
-        pages.digests = self.digests.as_deref();
+        let pages = self.get_pages();
         let Tree { root: mut number, mut depth, row_count } = self.get_tree(table);
         if (number, depth, row_count) == (NO_PAGE, 0, 0) {
             return Ok(None);
@@ -175,6 +187,7 @@ impl Trees {
             let nodes =
                 pages.check_page(number, &page, depth, &lower_bound, upper_bound.as_deref())?;
             if depth == 1 {
+                pages.verify_leaf_owner(number, table)?;
                 visit(&pages, &nodes)?;
                 let [first_key, last_key] = [0, nodes.len() - 1].map(|it| nodes[it].key.to_vec());
                 return Ok(Some(Leaf { lower_bound, upper_bound, first_key, last_key }));

@@ -10,7 +10,7 @@ use splitpass_protocol::store::Table;
 
 use super::pages::PageFile;
 use super::rows::{build_next_key, verify_value};
-use super::{Database, DatabaseError, Environment, STATE_NAME, get_table_name};
+use super::{Database, DatabaseError, Environment, get_table_name};
 
 /// The bytes that one step reads.
 pub(crate) const STEP_BYTES: usize = 1 << 20;
@@ -102,11 +102,7 @@ impl Database {
     ) -> Result<Option<u64>, DatabaseError> {
         let _writer = self.writer_lock.lock();
         let pages = self.read_pages_for_zeroing()?;
-        let _ = pages.visit_table(STATE_NAME, &[], |leaf| {
-            leaf.iter()
-                .try_for_each(|node| pages.read_value(node).map(drop))
-                .map(ControlFlow::Continue)
-        })?;
+        pages.check_state_table()?;
         let mut numbers = pages.list_free_pages(barrier.transaction_id)?;
         numbers.extend(pages.used_page_count..pages.file_page_count);
         numbers.retain(|number| (first_page..pages.file_page_count).contains(number));

@@ -1,11 +1,13 @@
 //! Compares pages and rows with their entries in the digest file.
 
+use std::ops::ControlFlow;
+
 use splitpass_protocol::store::{Row, Table};
 
-use super::DatabaseError;
 use super::digests::{Entry, PageDigest, PageKind};
 use super::pages::{Node, PageFile, require};
 use super::rows::{encode_value, recover_row, verify_value};
+use super::{DatabaseError, STATE_NAME};
 
 type Result<T> = std::result::Result<T, DatabaseError>;
 
@@ -27,6 +29,34 @@ impl PageFile<'_> {
             numbers.extend(entry.filter(|it| it.kind == PageKind::Leaf(table)).map(|_| number));
         }
         Ok(numbers)
+    }
+
+    /// Checks the pages that every write transaction reads: the free list, the main tree and the state
+    /// table. An outdated free list would make LMDB overwrite pages in use.
+    pub(super) fn check_internal_pages(&self) -> Result<()> {
+        self.list_free_pages(u64::MAX)?;
+        self.check_state_table()
+    }
+
+    /// Checks the pages of the state table, and the main tree that leads to them.
+    pub(super) fn check_state_table(&self) -> Result<()> {
+        let check_leaf = |leaf: &[Node]| {
+            leaf.iter().try_for_each(|node| self.read_value(node).map(drop))?;
+            Ok(ControlFlow::Continue(()))
+        };
+        self.visit_table(STATE_NAME, &[], check_leaf).map(drop)
+    }
+
+    /// Fails if the page `number`, to which the tree of `table` leads, was written for another tree.
+    pub(super) fn verify_leaf_owner(&self, number: u64, table: Table) -> Result<()> {
+        let is_valid = match self.read_entry(number)?.map(|entry| entry.kind) {
+            None => true,
+            Some(PageKind::Leaf(owner)) => owner == table,
+            // A later transaction may have replaced the leaf. It commits before the entry changes.
+            Some(PageKind::OtherRows) => self.read_last_transaction_id()? > self.transaction_id,
+            Some(PageKind::Index) => false,
+        };
+        require(is_valid, number)
     }
 
     /// Fails unless `nodes` are those that were written to the page `number`. Rows may have one flipped

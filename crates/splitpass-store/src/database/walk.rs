@@ -162,6 +162,9 @@ impl<'a> Walk<'a> {
     ) -> Result<(Vec<Item>, Vec<Child>)> {
         let page = self.pages.read_pages(number, 1)?;
         let nodes = self.pages.check_page(number, &page, depth, lower_bound, upper_bound)?;
+        if let Some(table) = self.table.filter(|_| depth == 1) {
+            self.pages.verify_leaf_owner(number, table)?;
+        }
         self.take_page(number)?;
         if depth > 1 {
             let children = nodes.iter().map(|node| (node.key.to_vec(), node.get_child()));

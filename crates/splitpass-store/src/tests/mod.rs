@@ -6,6 +6,7 @@ mod durability;
 mod erasure;
 pub(crate) mod faults;
 mod files;
+mod internal_pages;
 mod model;
 mod origin;
 mod pages;
