@@ -90,13 +90,21 @@ impl Node {
     ///
     /// A client writes under a profile that any three operators' nodes list. Only among the owners of
     /// partition 0 does that prove that no competing update will take the profile's index.
+    ///
+    /// The profile stays if `document` also retires a key that signed it. This node would otherwise
+    /// spread the retirement alone, after which the voters refuse the profile.
     fn defer_new_profile(
         &self,
         cluster: &Cluster,
         mut document: ClusterDocument,
     ) -> ClusterDocument {
-        if !self.is_assigned(cluster, Partition(0)) {
-            document.remove_latest_profile();
+        if !self.is_assigned(cluster, Partition(0))
+            && let Some(signed) = document.remove_latest_profile()
+            && !cluster.get_document().settings_updates.contains(&signed)
+            && let Ok(report) = cluster.verify_report(document.clone())
+            && signed.signatures.iter().any(|signature| report.has_retired_key(signature))
+        {
+            document.settings_updates.push(signed);
         }
         document
     }

@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::merge::{Vouching, count_common_updates, count_replacements, needs_quorum};
-use super::{Cluster, ClusterDocument, ClusterError, SignedUpdate};
+use super::{Cluster, ClusterDocument, ClusterError, SettingsUpdate, SignedUpdate};
 use crate::statement::OperatorSignature;
 use crate::subsets::select_by_rank;
 use crate::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
@@ -241,14 +241,13 @@ impl Cluster {
 }
 
 impl ClusterDocument {
-    /// Removes the last settings update if it adds an Argon2 profile.
-    pub fn remove_latest_profile(&mut self) {
+    /// Removes and returns the last settings update if it adds an Argon2 profile.
+    pub fn remove_latest_profile(&mut self) -> Option<SignedUpdate<SettingsUpdate>> {
         let updates = self.settings_updates.iter().rev().map(|it| &it.update.settings);
         let mut profiles =
             updates.chain(Some(&self.genesis.settings)).map(|it| &it.argon2_profiles);
-        if profiles.next() != profiles.next() {
-            self.settings_updates.pop();
-        }
+        let is_new_profile = profiles.next() != profiles.next();
+        self.settings_updates.pop_if(|_| is_new_profile)
     }
 }
 

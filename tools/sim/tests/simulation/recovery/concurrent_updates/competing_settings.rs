@@ -103,6 +103,23 @@ fn password_that_is_set_beside_two_competing_argon2_profiles_logs_in() {
     assert_eq!(get_code(simulation.block_on(login)), "ok");
 }
 
+/// Operators 1 to 3 have missed both, and first hear of them from nodes that have no vote.
+#[test]
+fn argon2_profile_reaches_all_nodes_together_with_a_signers_later_retirement() {
+    let config = SimulationConfig { node_counts: [2; 5], ..Default::default() };
+    let simulation = Simulation::with_config(5, config);
+    let names = [(4, 1), (5, 1), (4, 2), (5, 2)].map(|(operator, id)| NodeName::new(operator, id));
+    names.iter().for_each(|name| simulation.crash(*name));
+    simulation.set_cluster(Arc::new(sign_argon2_profile(&simulation, 2)));
+    let [.., retired] = simulation.prepare_rotation(get_operator(3));
+    simulation.set_cluster(Arc::new(retired.clone()));
+    for names in names.rchunks(2) {
+        names.iter().for_each(|name| simulation.start(*name));
+        simulation.advance_time(15 * SECOND);
+    }
+    assert_eq!(count_holders(&simulation, &retired), 10);
+}
+
 /// The stopped operator may hold either proposal, which `apply` has then reported as published.
 #[test]
 #[should_panic(expected = "two proposals split the nodes while one operator is down")]
