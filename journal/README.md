@@ -22,6 +22,8 @@ another's file:
 | clients/03 | [bug-history-04-login-overwrites-device-key.md](bug-history-04-login-overwrites-device-key.md) |
 | core-01, operator-04 | [bug-kb02-fenced-owner-as-source.md](bug-kb02-fenced-owner-as-source.md) |
 | operator-05 | [bug-kb03-share-recovery-races.md](bug-kb03-share-recovery-races.md) |
+| core3-05 | [bug-operator3-04-changes-drop-approval.md](bug-operator3-04-changes-drop-approval.md) |
+| operator3-05 | [bug-operator3-06-deferred-profile-is-lost.md](bug-operator3-06-deferred-profile-is-lost.md) |
 | core-05, operator-07 | [bug-kb17-operators-without-a-new-key.md](bug-kb17-operators-without-a-new-key.md) |
 | core-03 | [bug-kb21-approvals-and-cap.md](bug-kb21-approvals-and-cap.md) |
 | nodefix-01 | [bug-keys-01-stale-application-key.md](bug-keys-01-stale-application-key.md) |

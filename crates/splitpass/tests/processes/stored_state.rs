@@ -218,9 +218,12 @@ fn init_resumes_after_a_crash_at_any_sync() {
             break;
         }
     }
+    // Without operator 5, the others start only if this store declares a new cluster. The node itself
+    // may then take its empty partitions over from them.
     cluster.start_operators(&[1, 2, 3, 4]);
-    assert_eq!(read_metric(&cluster, "splitpass_takeovers_total"), 0.0);
     cluster.stop_node(1, 1);
+    let audit_text = fs::read_to_string(&files.audit_log).unwrap();
+    assert!(audit_text.contains(r#""origin":"Intact""#), "{audit_text}");
     cluster.run_node_command(1, 1, &["init"]).assert_error("has run before");
 }
 
