@@ -40,7 +40,8 @@ leaves, under one damaged range.
 start from 2.6 to 3.2 s, and the run's processor time from 122 to 148 s. The run took 114 s in place of 102 s. Whole nodes were not measured. The first start after the upgrade reads the whole database. Two lost rows on one page now count as a corrupt page, which needs a restart.
 
 **What the digests trust.** They are computed from the page cache just after each commit, and from the disk at the upgrade, after a crash between the two, or if the file is lost.
-A page that is already outdated at that moment passes.
+A page that is already outdated at that moment passes. The expected failures are `known_issue_older_version_of_a_leaf_is_not_read_after_the_loss_of_the_digest_file`
+and `..._after_a_crash_before_its_digest_is_written`.
 
 **Rejected.** A sum over each table shows a fault only at the next scrub, and not its place. Verifying a corrected record's certificate covers only two of the nine tables.
 

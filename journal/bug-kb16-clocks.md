@@ -32,3 +32,4 @@ steps back by 20 s, not 2 s.
   Treating the step as a restart, as a reviewing model proposed, would turn that refusal into a login with the old password, so it was not built.
   `three_operators_that_are_cut_off_from_each_other_serve_after_a_clock_step` is the expected failure, and the reproduction still shows it.
 - **A step back by over 15 s.** It may correct a clock that was that far ahead, and the guess bound needs clocks within C.
+  `three_operators_that_are_cut_off_from_each_other_serve_after_a_step_back_by_16_s` is the expected failure.

@@ -38,3 +38,4 @@ meanwhile stays. Copies are compared without their dates.
 **Still open.** An approval is lost if one peer lacks it when its disk is lost. Three peers would suffice only if a withdrawal needed all four: two of the three
 may be liars that hide it, and a revived approval is worse than a lost one. Signatures do not help, because a liar can withhold the later one. The expected failure is
 `known_issue_approval_survives_a_rebuild_before_it_has_reached_all_peers`. A node also forgets, in a restart, which partitions still lack their copies. Storing that was not tried.
+Its expected failure is `known_issue_approval_survives_a_restart_of_a_rebuilt_node_that_has_yet_to_fetch_it`.

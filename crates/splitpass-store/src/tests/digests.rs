@@ -195,6 +195,37 @@ fn digest_file_that_lags_or_is_missing_or_corrupt_refuses_no_row_and_is_written_
     }
 }
 
+/// The start may refuse the row, or return its current value.
+#[track_caller]
+fn assert_old_row_is_not_returned(fixture: &Fixture) {
+    let store = DiskStore::open(&fixture.options).unwrap();
+    if let Ok(value) = store.get(Table::Records, &build_key(ROW_INDEX)) {
+        assert!(value != Some(build_value(ROW_INDEX)), "an outdated leaf gets a valid digest");
+        assert_eq!(value, Some(build_value(NEW_INDEX)));
+    }
+}
+
+/// The first start after an upgrade has no digest file either.
+#[test]
+#[should_panic(expected = "an outdated leaf gets a valid digest")]
+fn known_issue_older_version_of_a_leaf_is_not_read_after_the_loss_of_the_digest_file() {
+    let fixture = build_fixture_with_old_leaf();
+    fs::remove_file(get_digest_path(&fixture)).unwrap();
+    assert_old_row_is_not_returned(&fixture);
+}
+
+#[test]
+#[should_panic(expected = "an outdated leaf gets a valid digest")]
+fn known_issue_older_version_of_a_leaf_is_not_read_after_a_crash_before_its_digest_is_written() {
+    let fixture = build_checkpointed_fixture();
+    let (path, old_image) = (get_digest_path(&fixture), DatabaseImage::read(&fixture));
+    let old_digests = fs::read(&path).unwrap();
+    replace_row(&fixture, &build_value(NEW_INDEX));
+    fs::write(&path, old_digests).unwrap();
+    restore_old_leaf(&fixture, &old_image);
+    assert_old_row_is_not_returned(&fixture);
+}
+
 #[test]
 fn restore_refuses_a_backup_with_a_row_that_is_one_bit_from_another() {
     let (fixture, backup, target) = (build_checkpointed_fixture(), Fixture::new(), Fixture::new());

@@ -149,6 +149,27 @@ fn known_issue_approval_survives_a_rebuild_before_it_has_reached_all_peers() {
 }
 
 #[test]
+#[should_panic(expected = "the restarted node never fetches the approval")]
+fn known_issue_approval_survives_a_restart_of_a_rebuilt_node_that_has_yet_to_fetch_it() {
+    let reset_after_rebuild = |is_restarted| {
+        let fixture @ Fixture { simulation, .. } = &Fixture::new(4);
+        crash_nodes(simulation, &[5]);
+        fixture.rebuild_operator(1);
+        simulation.advance_time(5 * SECOND);
+        if is_restarted {
+            simulation.restart(get_name(1));
+        }
+        start_nodes(simulation, &[5]);
+        simulation.advance_time(2 * MINUTE);
+        fixture.reset_password()
+    };
+    assert_eq!(reset_after_rebuild(false), "ok");
+    let code = reset_after_rebuild(true);
+    assert_ne!(code, "invalid_credentials", "the restarted node never fetches the approval");
+    assert_eq!(code, "ok");
+}
+
+#[test]
 fn repeated_replacement_of_an_approval_fails_until_three_peers_have_it() {
     let fixture = Fixture::new(7);
     drop_peer_requests(&fixture.simulation, |sender, _, _| sender == get_name(1));

@@ -18,6 +18,25 @@ fn three_operators_that_are_cut_off_from_each_other_serve_after_a_clock_step() {
 }
 
 #[test]
+#[should_panic(expected = "a step back by over 15 s stops logins")]
+fn three_operators_that_are_cut_off_from_each_other_serve_after_a_step_back_by_16_s() {
+    let log_in_after_step = |offset_ms| {
+        let simulation = &start_with_account(1);
+        simulation.block_on(async {
+            crash_nodes(simulation, &[4, 5]);
+            simulation.partition(&[get_name(1)]);
+            simulation.get_clock(get_name(1)).set_wall_offset(offset_ms);
+            simulation.sleep(MINUTE).await;
+            log_in(simulation, &[1, 2, 3], OLD_PASSWORD).await
+        })
+    };
+    assert_eq!(log_in_after_step(-14_000), "ok");
+    let code = log_in_after_step(-16_000);
+    assert_ne!(code, "unavailable", "a step back by over 15 s stops logins");
+    assert_eq!(code, "ok");
+}
+
+#[test]
 #[should_panic(expected = "a clock that only two peers have seen blocks writes")]
 fn node_that_starts_with_a_fast_clock_beside_only_two_peers_commits_a_change() {
     let simulation = &start_with_account(8);

@@ -74,12 +74,24 @@ fn nodes_agree_on_one_of_three_simultaneous_proposals() {
     }
 }
 
-#[test]
-fn password_that_is_set_beside_two_competing_argon2_profiles_logs_in() {
+/// Registers an account whose nodes are offered the losing profile, with a signer's later retirement if
+/// `has_retirement`. Returns the result of a login once all nodes have the winning one.
+fn log_in_after_competing_argon2_profiles(has_retirement: bool) -> &'static str {
     let config = SimulationConfig { node_counts: [2; 5], ..Default::default() };
     let simulation = Simulation::with_config(2, config);
     let [losing, winning] = [2, 3].map(|iterations| sign_argon2_profile(&simulation, iterations));
     let cluster = simulation.get_cluster();
+    let [losing, agreed] = match has_retirement {
+        false => [losing, winning.clone()],
+        true => {
+            let [.., retired] = simulation.prepare_rotation(get_operator(3));
+            [&losing, &winning].map(|branch| {
+                let mut document = branch.get_document().clone();
+                document.operator_updates = retired.get_document().operator_updates.clone();
+                cluster.verify_report(document).unwrap()
+            })
+        }
+    };
     let get_owner_id = |username: &String| {
         let account = splitpass_client_core::Username::parse(username).unwrap();
         let partition = cluster.get_partition(&account.derive_account(cluster.get_id()));
@@ -97,10 +109,23 @@ fn password_that_is_set_beside_two_competing_argon2_profiles_logs_in() {
     simulation.block_on(register_account(&simulation, &username));
     simulation.network.clear_interceptor();
     simulation.advance_time(15 * SECOND);
-    assert_eq!(count_holders(&simulation, &winning), 10);
+    assert_eq!(count_holders(&simulation, &agreed), 10);
     let (client, request) = (simulation.create_client(), SessionRequest::default());
     let login = client.login(&username, OLD_PASSWORD, &request, Default::default());
-    assert_eq!(get_code(simulation.block_on(login)), "ok");
+    get_code(simulation.block_on(login))
+}
+
+#[test]
+fn password_that_is_set_beside_two_competing_argon2_profiles_logs_in() {
+    assert_eq!(log_in_after_competing_argon2_profiles(false), "ok");
+}
+
+#[test]
+#[should_panic(expected = "the password was set under the losing profile")]
+fn known_issue_password_that_is_set_beside_two_argon2_profiles_and_a_signers_retirement_logs_in() {
+    let code = log_in_after_competing_argon2_profiles(true);
+    assert_ne!(code, "invalid_credentials", "the password was set under the losing profile");
+    assert_eq!(code, "ok");
 }
 
 /// Operators 1 to 3 have missed both, and first hear of them from nodes that have no vote.
