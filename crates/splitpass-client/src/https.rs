@@ -42,7 +42,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(50);
 /// They close one that has had no request sooner.
 const MAX_UNUSED_DURATION: Duration = Duration::from_secs(2);
 /// How long a request waits for any response from its server before the idle connections are
-/// dropped. The first retry follows after 1 s.
+/// dropped, unless twice the last latency is longer. The first retry follows after 1 s.
 const SERVER_SILENCE_TIMEOUT: Duration = Duration::from_millis(750);
 /// The same if the server answers other requests. An overloaded node delays a refusal by over 1 s.
 const REQUEST_SILENCE_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -56,7 +56,7 @@ tokio::task_local! {
 /// Connections, which close when the pool and its requests are dropped.
 pub(crate) struct Pool {
     source_address: Option<IpAddr>,
-    /// For each server, the time of its last response and the client that its requests share.
+    /// For each server, the time and the latency of its last response, and the client that its requests share.
     ///
     /// Before a response, each request has a client of its own. hyper gives a connection to the oldest
     /// waiting request, so a login's second round would follow all obsolete copies of its first.
@@ -73,7 +73,7 @@ pub(crate) struct RequestLimits {
 /// When a server was last used, and the connection that was then begun for its next request.
 type Server = (Instant, Option<oneshot::Receiver<Stream>>);
 
-type SharedClient = (Instant, Arc<HttpClient>);
+type SharedClient = (Instant, Duration, Arc<HttpClient>);
 
 type HttpClient = Client<BoxCloneSyncService<Uri, Stream, BoxError>, Full<Bytes>>;
 
@@ -90,8 +90,10 @@ impl Pool {
             *time = Instant::now();
         }
         let shared_client = self.find_client(&authority);
-        let client = shared_client.clone().unwrap_or_else(|| Arc::new(self.create_client()));
-        let (response, eviction) = (client.request(request), self.evict_silent_client(&client));
+        let (latency, client) = (shared_client.clone())
+            .unwrap_or_else(|| (Duration::ZERO, Arc::new(self.create_client())));
+        let (start_time, response) = (Instant::now(), client.request(request));
+        let eviction = self.evict_silent_client(&client, latency);
         let response = match select(response, Box::pin(eviction)).await {
             Either::Left((response, _)) => response,
             Either::Right(((), response)) => response.await,
@@ -101,10 +103,14 @@ impl Pool {
             other => other,
         })?;
         let body = body.into_body();
+        let (now, latency) = (Instant::now(), start_time.elapsed());
         match self.clients.lock().entry(authority) {
-            Entry::Occupied(mut entry) => entry.get_mut().0 = Instant::now(),
+            Entry::Occupied(mut entry) => {
+                let (response_time, last_latency, _) = entry.get_mut();
+                (*response_time, *last_latency) = (now, latency);
+            }
             Entry::Vacant(entry) if shared_client.is_none() => {
-                entry.insert((Instant::now(), client));
+                entry.insert((now, latency, client));
             }
             // An evicted client may have more silent connections.
             Entry::Vacant(_) => {}
@@ -114,11 +120,12 @@ impl Pool {
 
     /// Drops the idle connections of `client` once a request that begins now is overdue. A firewall
     /// may have forgotten them all, and each retry would take another.
-    async fn evict_silent_client(&self, client: &Arc<HttpClient>) {
+    async fn evict_silent_client(&self, client: &Arc<HttpClient>, last_latency: Duration) {
         let start_time = Instant::now();
-        for delay in [SERVER_SILENCE_TIMEOUT, REQUEST_SILENCE_TIMEOUT] {
+        let first_delay = (2 * last_latency).clamp(SERVER_SILENCE_TIMEOUT, REQUEST_SILENCE_TIMEOUT);
+        for delay in [first_delay, REQUEST_SILENCE_TIMEOUT] {
             sleep_until(start_time + delay).await;
-            self.clients.lock().retain(|_, (response_time, other)| {
+            self.clients.lock().retain(|_, (response_time, _, other)| {
                 let is_overdue = *response_time <= start_time || delay == REQUEST_SILENCE_TIMEOUT;
                 !(is_overdue && Arc::ptr_eq(other, client))
             });
@@ -149,10 +156,10 @@ impl Pool {
         }
     }
 
-    fn find_client(&self, authority: &Option<Authority>) -> Option<Arc<HttpClient>> {
+    fn find_client(&self, authority: &Option<Authority>) -> Option<(Duration, Arc<HttpClient>)> {
         let (mut clients, now) = (self.clients.lock(), Instant::now());
-        clients.retain(|_, (time, _)| now - *time < IDLE_TIMEOUT);
-        clients.get(authority).map(|(_, client)| client.clone())
+        clients.retain(|_, (time, ..)| now - *time < IDLE_TIMEOUT);
+        clients.get(authority).map(|(_, latency, client)| (*latency, client.clone()))
     }
 
     fn create_client(&self) -> HttpClient {
@@ -324,6 +331,27 @@ mod tests {
         let (pool, _streams) = fill_pool(&listener, &url, 8).await;
         timeout(Duration::from_secs(1), pool.post(&url, Vec::new(), 2)).await.unwrap_err();
         expect_new_connection(&pool, &listener, &url).await;
+    }
+
+    #[tokio::test]
+    async fn requests_with_a_round_trip_of_one_second_share_a_connection() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (pool, url) = (Pool::new(None), format!("http://{}", listener.local_addr().unwrap()));
+        let post_three_times = async {
+            for _ in 0..3 {
+                pool.post(&url, Vec::new(), 2).await.expect("the connection was dropped");
+                tokio::task::yield_now().await;
+            }
+        };
+        let serve_one_connection = async {
+            let mut stream = listener.accept().await.unwrap().0;
+            for _ in 0..3 {
+                assert_ne!(stream.peek(&mut [0]).await.unwrap(), 0, "the connection was dropped");
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                answer_request(&mut stream, "/").await;
+            }
+        };
+        timeout(CONNECT_TIMEOUT, join(post_three_times, serve_one_connection)).await.unwrap();
     }
 
     #[tokio::test]

@@ -21,8 +21,11 @@ use crate::records::summary::ShareStatus::{Invalid, PossiblyInvalid};
 use crate::records::{BucketRange, KeyId, ShareCopy, StateId};
 use crate::{Node, PeerError};
 
-/// An owner that sends fewer copies per [`BATCH_TIMEOUT`] is not waited for, so that it cannot prevent backups.
+/// A [`BATCH_TIMEOUT`] with fewer new copies is a slow round. Their number is limited, so that an owner
+/// cannot prevent backups.
 const MIN_PROGRESS_COUNT: u32 = 4096;
+/// An owner sends two partitions per round trip, so this allows a round trip of almost a second.
+const PARTITIONS_PER_SLOW_ROUND: u16 = 32;
 /// An owner refuses until a heartbeat has shown it this node.
 const MAX_REFUSAL_COUNT: usize = 3;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -59,11 +62,16 @@ async fn request_copies(
         total.copy_counts.get(&(owner, key_id)).copied().unwrap_or_default()
     };
     let (request, mut refusal_count) = (crate::PeerRequest::Shares(PeerRequest::SendCopies), 0);
+    let partition_count = node.get_cluster().get_settings().partition_count;
+    let mut remaining_slow_rounds = partition_count.div_ceil(PARTITIONS_PER_SLOW_ROUND);
     loop {
         let previous_count = count_held_copies();
-        match node.call_node::<PeerResponse>(owner, address, &request, BATCH_TIMEOUT).await {
+        let result = node.call_node::<PeerResponse>(owner, address, &request, BATCH_TIMEOUT).await;
+        let new_count = count_held_copies().saturating_sub(previous_count);
+        match result {
             Ok(_) => return Ok(()),
-            Err(_) if count_held_copies().saturating_sub(previous_count) >= MIN_PROGRESS_COUNT => {}
+            Err(_) if new_count >= MIN_PROGRESS_COUNT => {}
+            Err(_) if new_count > 0 && remaining_slow_rounds > 0 => remaining_slow_rounds -= 1,
             Err(PeerError::Refused(Refusal::NotReady(_))) if refusal_count < MAX_REFUSAL_COUNT => {
                 refusal_count += 1;
                 node.environment.sleep(RETRY_DELAY).await;

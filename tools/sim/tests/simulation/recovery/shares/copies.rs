@@ -157,6 +157,28 @@ fn node_that_has_just_rebuilt_collects_the_copies_beside_a_silent_peer() {
 }
 
 #[test]
+fn node_that_has_just_rebuilt_collects_the_copies_of_distant_peers() {
+    let account_count = 200;
+    let fixture = Fixture::with_partitions(0, account_count, 256);
+    rotate_with_copies(&fixture);
+    fixture.advance_time(MINUTE);
+    wipe_nodes(&fixture, &[5]);
+    fixture.block_on(fixture.wait_until_ready());
+    let (minimum_delay, maximum_delay) = (SECOND / 5, SECOND / 4);
+    let conditions = splitpass_sim::NetworkConditions::default();
+    fixture.network.set_conditions(splitpass_sim::NetworkConditions {
+        minimum_delay,
+        maximum_delay,
+        ..conditions
+    });
+
+    fixture.block_on(fixture.get_node(get_name(5)).collect_copies());
+    fixture.network.set_conditions(conditions);
+    let counts = [1, 2, 3, 4].map(|owner| fetch_copies(&fixture, owner, 5).len());
+    assert_eq!(counts, [account_count; 4]);
+}
+
+#[test]
 fn erasure_voids_earlier_copies_and_keeps_those_under_the_next_key() {
     let fixture = Fixture::with_partitions(0, ACCOUNT_COUNT, 1);
     rotate_with_copies(&fixture);
