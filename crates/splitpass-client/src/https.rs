@@ -123,10 +123,12 @@ impl Pool {
     async fn evict_silent_client(&self, client: &Arc<HttpClient>, last_latency: Duration) {
         let start_time = Instant::now();
         let first_delay = (2 * last_latency).clamp(SERVER_SILENCE_TIMEOUT, REQUEST_SILENCE_TIMEOUT);
-        for delay in [first_delay, REQUEST_SILENCE_TIMEOUT] {
+        // A request that opens a connection takes three round trips.
+        let last_delay = (4 * last_latency).clamp(REQUEST_SILENCE_TIMEOUT, CONNECT_TIMEOUT);
+        for delay in [first_delay, last_delay] {
             sleep_until(start_time + delay).await;
             self.clients.lock().retain(|_, (response_time, _, other)| {
-                let is_overdue = *response_time <= start_time || delay == REQUEST_SILENCE_TIMEOUT;
+                let is_overdue = *response_time <= start_time || delay == last_delay;
                 !(is_overdue && Arc::ptr_eq(other, client))
             });
         }

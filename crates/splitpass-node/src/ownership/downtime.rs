@@ -10,7 +10,7 @@ use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::{OperatorIndex, Timestamp};
 
-use super::suspension::REQUEST_TIMEOUT;
+use super::heartbeat::HEARTBEAT_TIMEOUT;
 use super::{PeerRequest, PeerResponse, call};
 use crate::{Node, PeerError};
 
@@ -23,7 +23,7 @@ pub(super) async fn measure_downtime(
 ) -> Option<Duration> {
     let fetch_duration = async |(operator, address): (&OperatorIndex, &&NodeAddress)| {
         let request = PeerRequest::GetElapsedTime(start_time);
-        match call(node, *operator, address, request, REQUEST_TIMEOUT).await {
+        match call(node, *operator, address, request, HEARTBEAT_TIMEOUT).await {
             Ok(PeerResponse::ElapsedTime { elapsed_ms }) => Some(Duration::from_millis(elapsed_ms)),
             Err(PeerError::Refused(Refusal::InvalidRequest(_))) => Some(Duration::MAX),
             _ => None,

@@ -24,7 +24,7 @@ use crate::{Node, repair};
 /// The pause between two rounds of heartbeats.
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// Also the longest that an unreachable peer delays a starting node.
-const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(1500);
+pub(super) const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A client's default timeout. A login would have waited for a shorter silence to end.
 const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(10);
 

@@ -13,7 +13,7 @@ use super::{PeerRequest, PeerResponse, call};
 use crate::Node;
 
 /// The node evaluates nothing meanwhile, and each peer has just answered a heartbeat.
-pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// After a jump of the wall clock to `wall_offset`, asks `peers` whether that time has passed for them.
 pub(super) async fn detect_suspension(

@@ -36,6 +36,13 @@ fn node_that_lost_seconds_revives_no_password_beside_an_informed_peer() {
 
 /// Operator 1 loses the guesses that it answered with 2 and 3, and a registration's vote if `has_write`.
 async fn roll_back_guesses(simulation: &Simulation, has_write: bool) {
+    roll_back_disk(simulation, has_write).await;
+    start_nodes(simulation, &[1]);
+    simulation.sleep(10 * SECOND).await;
+}
+
+/// [`roll_back_guesses`] without the start of operator 1.
+async fn roll_back_disk(simulation: &Simulation, has_write: bool) {
     crash_nodes(simulation, &[4, 5]);
     drop_peer_requests(simulation, |sender, _, request| {
         sender == get_name(1) && matches!(request, PeerRequest::Ownership(_))
@@ -49,8 +56,6 @@ async fn roll_back_guesses(simulation: &Simulation, has_write: bool) {
     }
     simulation.replace_disk(get_name(1), image, StoreOrigin::Intact);
     drop_peer_requests(simulation, |_, _, _| false);
-    start_nodes(simulation, &[1]);
-    simulation.sleep(10 * SECOND).await;
 }
 
 async fn assert_guesses_are_counted(simulation: &Simulation) {
@@ -83,6 +88,25 @@ fn known_issue_node_that_lost_seconds_without_a_vote_keeps_its_attempts() {
     let simulation = &start_with_account(4);
     simulation.block_on(async {
         roll_back_guesses(simulation, false).await;
+        assert_guesses_are_counted(simulation).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "the guesses of the lost seconds are forgotten")]
+fn known_issue_node_whose_lost_vote_a_later_write_has_replaced_keeps_its_attempts() {
+    let simulation = &start_with_account(3);
+    simulation.block_on(async {
+        roll_back_disk(simulation, true).await;
+        start_nodes(simulation, &[4]);
+        simulation.sleep(10 * SECOND).await;
+        let client = create_client(simulation, &[2, 3, 4]);
+        let change =
+            client.change_password("second", OLD_PASSWORD, NEW_PASSWORD, Default::default());
+        assert_eq!(get_code(change.await), "ok");
+        start_nodes(simulation, &[1]);
+        simulation.sleep(10 * SECOND).await;
+        crash_nodes(simulation, &[4]);
         assert_guesses_are_counted(simulation).await;
     });
 }

@@ -52,3 +52,24 @@ fn downtime_after_a_step_counts() {
         assert_eq!(simulation.get_node(get_name(1)).count_attempts(&account), Ok(0));
     });
 }
+
+#[test]
+fn downtime_counts_at_a_round_trip_of_600_ms() {
+    let simulation = &start_with_account(13);
+    simulation.block_on(async {
+        exhaust_guesses(simulation, &[1, 2, 3]).await;
+        simulation.crash(get_name(1));
+        simulation.sleep(62 * MINUTE).await;
+        let delay = 3 * SECOND / 10;
+        simulation.network.set_conditions(splitpass_sim::NetworkConditions {
+            minimum_delay: delay,
+            maximum_delay: delay,
+            ..Default::default()
+        });
+        simulation.start(get_name(1));
+        simulation.sleep(MINUTE).await;
+        let account =
+            splitpass_protocol::AccountId::derive(simulation.get_cluster().get_id(), USERNAME);
+        assert_eq!(simulation.get_node(get_name(1)).count_attempts(&account), Ok(0));
+    });
+}
