@@ -6,10 +6,13 @@
 
 **Cause.** Every request outlasted the 750 ms after which the Rust client drops a silent server's pool. Each round then needed new handshakes, and the authorization expired.
 
-**Fix.** The client waits for twice the server's last latency, if that is longer, and at most 2.5 s.
+**Fix.** The client waits for four times the server's last latency, if that is longer than either timeout, and at most 10 s.
 
-**Cost.** After a slow response, silent connections are dropped up to 1.75 s later.
+**Wrong guesses.** Twice the latency passed the test below, but the tester's script still failed, also with only the second timeout raised. A request that opens a connection takes three
+round trips. A build without any eviction confirmed the cause.
 
-**Test.** `requests_with_a_round_trip_of_one_second_share_a_connection` failed before the fix.
+**Cost.** After a slow response, silent connections are dropped later, so a call after it can fail for up to 10 s.
+
+**Test.** `requests_with_a_round_trip_of_one_second_share_a_connection` failed before the fix. It covers only an open connection.
 
 **Not changed.** By its code, Node.js closes only idle connections, so the request's own stays. It was not run on such a link.

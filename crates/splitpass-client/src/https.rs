@@ -42,7 +42,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(50);
 /// They close one that has had no request sooner.
 const MAX_UNUSED_DURATION: Duration = Duration::from_secs(2);
 /// How long a request waits for any response from its server before the idle connections are
-/// dropped, unless twice the last latency is longer. The first retry follows after 1 s.
+/// dropped, unless four times the last latency is longer. The first retry follows after 1 s.
 const SERVER_SILENCE_TIMEOUT: Duration = Duration::from_millis(750);
 /// The same if the server answers other requests. An overloaded node delays a refusal by over 1 s.
 const REQUEST_SILENCE_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -122,9 +122,9 @@ impl Pool {
     /// may have forgotten them all, and each retry would take another.
     async fn evict_silent_client(&self, client: &Arc<HttpClient>, last_latency: Duration) {
         let start_time = Instant::now();
-        let first_delay = (2 * last_latency).clamp(SERVER_SILENCE_TIMEOUT, REQUEST_SILENCE_TIMEOUT);
         // A request that opens a connection takes three round trips.
-        let last_delay = (4 * last_latency).clamp(REQUEST_SILENCE_TIMEOUT, CONNECT_TIMEOUT);
+        let [first_delay, last_delay] = [SERVER_SILENCE_TIMEOUT, REQUEST_SILENCE_TIMEOUT]
+            .map(|minimum| (4 * last_latency).clamp(minimum, CONNECT_TIMEOUT));
         for delay in [first_delay, last_delay] {
             sleep_until(start_time + delay).await;
             self.clients.lock().retain(|_, (response_time, _, other)| {
