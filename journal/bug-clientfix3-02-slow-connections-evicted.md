@@ -13,6 +13,6 @@ round trips. A build without any eviction confirmed the cause.
 
 **Cost.** After a slow response, silent connections are dropped later, so a call after it can fail for up to 10 s.
 
-**Test.** `requests_with_a_round_trip_of_one_second_share_a_connection` failed before the fix. It covers only an open connection.
+**Test.** `requests_with_a_round_trip_of_one_second_share_a_connection` failed before the fix. It covers only an open connection. In the tester's script, all four writes now take 10 to 11 s at 1.1 s.
 
 **Not changed.** By its code, Node.js closes only idle connections, so the request's own stays. It was not run on such a link.
