@@ -26,6 +26,11 @@ Accepting more under any backlog took the spare capacity that ends an overload. 
 **Cost.** At three to seven times the capacity, the model's goodput falls by 0.09 to 0.14. The model does not charge for reading the ClientHello. An observer of HTTPS now sees the
 encrypted token, as one of datagrams did. A token buys a handshake, which costs about eight packets.
 
+Real nodes pay about as much. Five one-core nodes on an otherwise idle 32-core machine got 9,000 logins/s for 12 s from the generators of `scripts/measure-overload`, with 100,000 accounts.
+Commit `13adf738` alternated with a copy whose nodes lacked this fix and [that for shared cores](bug-ns4-five-nodes-on-one-core.md). It served 2,396, 3,667 and 3,187 logins/s, and the copy 2,689, 3,902 and 3,736,
+so 6 to 15% fewer in each pair. With 2,500 logins/s by HTTPS alone for 10 s, it failed 4,869, 417 and 1,163 of 25,000, and the copy 4,801, 319 and 874. The host was busy in the first pair.
+Those runs had no HTTPS-only devices beside datagrams, so they show the cost and not the gain. An earlier run on a saturated machine had suggested 2.5 times the failures, but it compared a debug build with a release build.
+
 **Tests.** `returning_devices_that_have_only_https_log_in_during_an_overload` was an expected failure. `priority_handshakes::` and the npm package's
 "a returning device proves its priority token in the ClientHello" check the real programs.
 
