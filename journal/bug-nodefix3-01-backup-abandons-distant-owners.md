@@ -12,4 +12,4 @@
 
 **Test.** `node_that_has_just_rebuilt_collects_the_copies_of_distant_peers` had about 82 of 200 copies before the fix. The tester's script now logs in all 30 accounts at 80 ms.
 
-**A lead, not run.** An owner's pass covers all nodes of the holder's operator, but each node counts only its own copies. After the replacement of several nodes, one may see no progress for 15 s.
+It did not cover [an operator with several nodes](bug-operator4-01-backup-of-second-node-lacks-copies.md).

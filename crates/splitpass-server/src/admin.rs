@@ -11,7 +11,7 @@ use serde::Serialize;
 use splitpass_crypto::{Digest, PublicSigningKey};
 use splitpass_node::NetworkError;
 use splitpass_node::login::AttemptReport;
-use splitpass_node::shares::ShareCounts;
+use splitpass_node::shares::{MissingCopies, ShareCounts};
 use splitpass_protocol::cluster::{ClusterDocument, NodeAddress};
 use splitpass_protocol::encoding::{DecodeError, encode};
 use splitpass_protocol::store::Store;
@@ -44,7 +44,8 @@ pub enum AdminRequest {
         /// How long the approval is valid.
         lifetime_s: u64,
     },
-    /// Copies the data directory while the node serves. Answered by [`AdminResponse::Done`].
+    /// Copies the data directory while the node serves. Answered by [`AdminResponse::Done`], or by
+    /// [`AdminResponse::ShareCounts`] whose `missing_count` accounts lack a copy of a peer's share.
     Backup {
         /// The absolute path of an empty or missing directory on the node's machine.
         destination: String,
@@ -277,13 +278,36 @@ async fn serve_request(
                 )
                 .into());
             }
-            server.node.collect_copies().await;
+            let missing_copies = server.node.collect_copies().await;
             let store = Arc::clone(&server.store);
             tokio::task::spawn_blocking(move || store.write_backup(Path::new(&destination)))
                 .await??;
+            return Ok(report_missing_copies(server, &missing_copies?)?);
         }
     }
     Ok(AdminResponse::Done)
+}
+
+/// Returns the result of a backup that has been written without the `missing` copies.
+fn report_missing_copies(
+    server: &Server,
+    missing: &MissingCopies,
+) -> Result<AdminResponse, String> {
+    let MissingCopies { owners, account_count, unrestorable_count } = missing;
+    if *account_count == 0 {
+        return Ok(AdminResponse::Done);
+    }
+    let owners = Vec::from_iter(owners.iter().map(ToString::to_string)).join(", ");
+    tracing::warn!(owners, account_count, unrestorable_count, "the backup lacks copies of shares");
+    if *unrestorable_count > 0 {
+        return Err(format!(
+            "it wrote an incomplete backup, which alone may not restore {unrestorable_count} accounts: \
+             operators {owners} have not sent the copies of their shares. Keep the earlier backups, \
+             and take another once those operators are ready"
+        ));
+    }
+    let counts = ShareCounts { missing_count: *account_count, ..server.node.count_shares() };
+    Ok(AdminResponse::ShareCounts(counts))
 }
 
 /// Returns the address of `node`, or `None` if it is this one.

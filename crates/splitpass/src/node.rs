@@ -82,7 +82,8 @@ pub fn run(command: NodeCommand) -> Result<()> {
         NodeCommand::Backup { config, destination } => {
             let path = std::path::absolute(&destination)?.into_os_string().into_string();
             let Ok(path) = path else { bail!("{} is not UTF-8", destination.display()) };
-            administer_local_node(&config.load()?, AdminRequest::Backup { destination: path })?;
+            let response =
+                administer_local_node(&config.load()?, AdminRequest::Backup { destination: path })?;
             ensure!(
                 splitpass_server::is_complete_backup(&destination),
                 "the node wrote a backup to {}, but this command sees none there. The node may have \
@@ -90,6 +91,14 @@ pub fn run(command: NodeCommand) -> Result<()> {
                 destination.display()
             );
             println!("Wrote {}.", destination.display());
+            if let AdminResponse::ShareCounts(counts) = response {
+                eprintln!(
+                    "warning: the backup is incomplete: {} of {} accounts lack a copy of another \
+                     operator's share. The node's log names the operators. Keep the earlier backups, \
+                     and take another once those operators are ready and run this release",
+                    counts.missing_count, counts.account_count
+                );
+            }
         }
         NodeCommand::Restore { config, backup } => {
             splitpass_server::restore_data_directory(&config.load()?, &backup)

@@ -1,9 +1,7 @@
 //! Holding copies of other operators' shares. Only its owner can store, replace or read a copy.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use futures::future::join_all;
 use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::StoreError;
@@ -13,73 +11,13 @@ use super::handover::{call_own_node, check_serving, compute_handover_timeout};
 use super::pass::{get_range, list_bucket_states};
 use super::requester::STORE_CHUNK_SIZE;
 use super::session::check_states;
-use super::{BATCH_TIMEOUT, CopyHolding, PeerRequest, PeerResponse};
+use super::{CopyHolding, PeerRequest, PeerResponse};
 use crate::pacer::{Pacer, ROW_COST};
 use crate::records::share_copies::{read_row, store_copies};
 use crate::records::storage::RecordRow;
 use crate::records::summary::ShareStatus::{Invalid, PossiblyInvalid};
-use crate::records::{BucketRange, KeyId, ShareCopy, StateId};
+use crate::records::{KeyId, ShareCopy, StateId};
 use crate::{Node, PeerError};
-
-/// A [`BATCH_TIMEOUT`] with fewer new copies is a slow round. Their number is limited, so that an owner
-/// cannot prevent backups.
-const MIN_PROGRESS_COUNT: u32 = 4096;
-/// An owner sends two partitions per round trip, so this allows a round trip of almost a second.
-const PARTITIONS_PER_SLOW_ROUND: u16 = 32;
-/// An owner refuses until a heartbeat has shown it this node.
-const MAX_REFUSAL_COUNT: usize = 3;
-const RETRY_DELAY: Duration = Duration::from_secs(1);
-
-impl Node {
-    /// Returns once each peer that answers has sent all copies of its shares, which a takeover omits.
-    /// It must precede a backup.
-    pub async fn collect_copies(&self) {
-        let (cluster, partitions) = (self.get_cluster(), self.list_served_partitions());
-        let mut sources = BTreeMap::new();
-        for owner in self.operator.iter_peers() {
-            if cluster.get_operator(owner).get_oldest_active_epoch() > 0 {
-                let holders = partitions.iter().map(|it| self.get_holder(&cluster, owner, *it));
-                sources.extend(holders.map(|address| ((owner, address.id), address)));
-            }
-        }
-        let collect = |((owner, _), address)| async move {
-            if let Err(error) = request_copies(self, owner, address).await {
-                tracing::warn!(%owner, %error, "the backup may lack copies of the owner's shares");
-            }
-        };
-        join_all(sources.into_iter().map(collect)).await;
-    }
-}
-
-async fn request_copies(
-    node: &Node,
-    owner: OperatorIndex,
-    address: &NodeAddress,
-) -> Result<(), PeerError> {
-    let key_id = KeyId::new(&node.get_cluster().get_operator(owner).get_current_keys().sealing_key);
-    let count_held_copies = || {
-        let total = node.records.index.sum_ranges(&[BucketRange::ALL]);
-        total.copy_counts.get(&(owner, key_id)).copied().unwrap_or_default()
-    };
-    let (request, mut refusal_count) = (crate::PeerRequest::Shares(PeerRequest::SendCopies), 0);
-    let partition_count = node.get_cluster().get_settings().partition_count;
-    let mut remaining_slow_rounds = partition_count.div_ceil(PARTITIONS_PER_SLOW_ROUND);
-    loop {
-        let previous_count = count_held_copies();
-        let result = node.call_node::<PeerResponse>(owner, address, &request, BATCH_TIMEOUT).await;
-        let new_count = count_held_copies().saturating_sub(previous_count);
-        match result {
-            Ok(_) => return Ok(()),
-            Err(_) if new_count >= MIN_PROGRESS_COUNT => {}
-            Err(_) if new_count > 0 && remaining_slow_rounds > 0 => remaining_slow_rounds -= 1,
-            Err(PeerError::Refused(Refusal::NotReady(_))) if refusal_count < MAX_REFUSAL_COUNT => {
-                refusal_count += 1;
-                node.environment.sleep(RETRY_DELAY).await;
-            }
-            Err(error) => return Err(error),
-        }
-    }
-}
 
 /// Answers [`PeerRequest::CountCopies`].
 pub(super) async fn count_copies(

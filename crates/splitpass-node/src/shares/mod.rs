@@ -1,5 +1,6 @@
 //! Recovering the shares that this node cannot open. See `docs/internals/recovery.md`.
 
+mod backup;
 mod committed;
 mod copy_holder;
 mod handover;
@@ -24,6 +25,7 @@ use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
 
+pub use self::backup::MissingCopies;
 pub(crate) use self::copy_holder::hand_over_copies;
 pub(crate) use self::handover::{copy_shares, hand_over_shares};
 pub(crate) use self::invalid::{examine_invalid_shares, is_examination_due};
@@ -193,8 +195,11 @@ pub(super) async fn handle_peer_request(
             Err(Refusal::InvalidRequest(format!("operator {sender} holds no copies of its own")))
         }
         PeerRequest::SendCopies => {
+            // A pass covers only the partitions and shares that the node has at its start.
+            let has_all_shares = node.is_ready() && !node.is_awaiting_shares();
             match replication::run_pass(node, sender, Duration::ZERO).await {
-                Ok(()) => Ok(PeerResponse::Done),
+                Ok(()) if has_all_shares => Ok(PeerResponse::Done),
+                Ok(()) => Err(Refusal::NotReady("it lacks partitions or shares".to_owned())),
                 Err(error) => Err(Refusal::NotReady(error.to_string())),
             }
         }

@@ -20,8 +20,8 @@ use splitpass_testkit::{
 
 use crate::accounts::verify_login;
 use crate::operations::{
-    NEW_PASSWORD, PASSWORD, ROTATION_STEPS, administer, sign_and_apply, wait_for_records,
-    wait_for_shares,
+    NEW_PASSWORD, PASSWORD, ROTATION_STEPS, administer, fetch_node_status, sign_and_apply,
+    wait_for_records, wait_for_shares,
 };
 use crate::recovery::list_rows;
 
@@ -248,6 +248,33 @@ fn backup_right_after_a_rebuild_restores_the_shares_of_all_operators() {
     for username in USERNAMES {
         cluster.login_through("1,2,3", username, PASSWORD).assert_result("ok");
     }
+}
+
+#[test]
+fn backup_that_lacks_copies_warns_and_fails_if_it_has_fewer_than_three_shares() {
+    let cluster = TestCluster::start();
+    register_accounts(&cluster);
+    cluster.kill_operator(5);
+    for operator in 1..=3 {
+        ROTATION_STEPS.iter().for_each(|step| _ = administer(&cluster, operator, step));
+    }
+    let get_revision = |operator| fetch_node_status(&cluster, operator)["cluster_revision"].clone();
+    wait_until("operator 4 has all updates", || {
+        (1..=3).all(|it| get_revision(it) == get_revision(4))
+    });
+    (1..=3).for_each(|operator| cluster.kill_operator(operator));
+    cluster.start_node(5, 1);
+    wait_until("operator 5 has all updates", || get_revision(5) == get_revision(4));
+    let write_backup =
+        |name| cluster.run_node_command(5, 1, &["backup", &cluster.build_path(name)]);
+
+    write_backup("first").assert_error("may not restore 3 accounts: operators 1, 2, 3 have not");
+    assert!(splitpass_server::is_complete_backup(cluster.build_path("first").as_ref()));
+    cluster.start_operators(&[1, 2]);
+    let output = write_backup("second").assert_success();
+    assert!(output.stderr.contains("incomplete: 3 of 3 accounts lack a copy"), "{output:?}");
+    cluster.start_node(3, 1);
+    assert_eq!(write_backup("third").assert_success().stderr, "");
 }
 
 /// Starts the nodes of `operators`, accepts their loss, and waits until they are ready.

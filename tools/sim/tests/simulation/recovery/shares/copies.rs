@@ -1,5 +1,7 @@
 //! The copies of shares that peers hold once the key in a record is retired.
 
+mod backups;
+
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use futures::future::ready;
@@ -151,7 +153,7 @@ fn node_that_has_just_rebuilt_collects_the_copies_beside_a_silent_peer() {
     assert_ne!(list_counts(), [ACCOUNT_COUNT; 3]);
 
     let (node, start_time) = (fixture.get_node(get_name(5)), fixture.scheduler.get_elapsed_time());
-    fixture.block_on(node.collect_copies());
+    fixture.block_on(node.collect_copies()).expect("the store is readable");
     assert!(fixture.scheduler.get_elapsed_time() - start_time < 20 * SECOND);
     assert_eq!(list_counts(), [ACCOUNT_COUNT; 3]);
 }
@@ -172,7 +174,9 @@ fn node_that_has_just_rebuilt_collects_the_copies_of_distant_peers() {
         ..conditions
     });
 
-    fixture.block_on(fixture.get_node(get_name(5)).collect_copies());
+    fixture
+        .block_on(fixture.get_node(get_name(5)).collect_copies())
+        .expect("the store is readable");
     fixture.network.set_conditions(conditions);
     let counts = [1, 2, 3, 4].map(|owner| fetch_copies(&fixture, owner, 5).len());
     assert_eq!(counts, [account_count; 4]);
@@ -295,7 +299,9 @@ fn known_issue_node_that_rebuilds_beside_a_stopped_operator_collects_its_copies(
     fixture.crash(get_name(4));
     wipe_nodes(&fixture, &[5]);
     fixture.advance_time(MINUTE);
-    fixture.block_on(fixture.get_node(get_name(5)).collect_copies());
+    fixture
+        .block_on(fixture.get_node(get_name(5)).collect_copies())
+        .expect("the store is readable");
     assert_eq!(fetch_copies(&fixture, 1, 5).len(), ACCOUNT_COUNT);
     let copy_count = fetch_copies(&fixture, 4, 5).len();
     assert_eq!(copy_count, ACCOUNT_COUNT, "the backup lacks the copies of the stopped operator");
