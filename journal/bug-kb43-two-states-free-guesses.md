@@ -28,5 +28,6 @@ The first version let them fill it: `bug-writefix3-01-residual-evaluations-throt
 
 - The two states themselves. `malicious_proposer_cannot_certify_two_states_for_one_version` stays an expected failure.
 - A peer of an earlier release cannot name a credential, and counts as agreeing. Otherwise logins by old clients would fill the limit during a rolling upgrade. The fix holds once at most one honest peer is outdated.
+  `known_issue_liar_beside_two_peers_of_an_earlier_release_frees_no_guess` is the expected failure.
 - A takeover does not transfer the evaluations, so each gives this attacker that node's L once more. A malicious source could already withhold entries there.
   `known_issue_guesses_at_a_credential_that_is_installed_again_outlast_rebuilds` is the expected failure.

@@ -1,5 +1,7 @@
 //! One account's attempts, as this operator's administrators see them.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use splitpass_protocol::AccountId;
@@ -7,7 +9,7 @@ use splitpass_protocol::message::Refusal;
 use splitpass_protocol::ticket::Action;
 
 use super::admission::select_class;
-use super::attempts::{Access, AttemptLog, Class, Entry, Limits, Usage};
+use super::attempts::{Access, AttemptLog, Class, Limits, Usage};
 use super::credential;
 use crate::Node;
 use crate::tickets::check_registrar;
@@ -19,7 +21,7 @@ pub struct AttemptReport {
     pub is_registered: bool,
     /// Whether the operator would answer another attempt.
     pub has_capacity: Capacity,
-    /// The unconfirmed attempts, latest first.
+    /// The unconfirmed attempts and the current credential's residual evaluations, latest first.
     pub attempts: Vec<AttemptSummary>,
 }
 
@@ -37,9 +39,10 @@ pub struct Capacity {
 /// One wrong or unfinished login.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct AttemptSummary {
-    /// The part of the limit that it occupies, named as the field of [`Capacity`].
+    /// The part of the limit that it occupies, named as the field of [`Capacity`]. It is `total` for
+    /// a confirmed login whose proof has not named the current credential, which occupies no part.
     pub class: String,
-    /// The account's version at the time.
+    /// The account's version at the time, or the current one for the class `total`.
     pub version: u64,
     /// Seconds since its latest answer.
     pub age_s: u64,
@@ -57,11 +60,11 @@ impl Node {
         let record = credential::load_record(self, account)?;
         let generation = record.account.as_ref().map_or(0, |live| live.generation);
         let mut log = AttemptLog::load(self, account)?;
+        let credential = credential::get_digest(&record).into();
 
         let has_capacity = |log: &AttemptLog, class| {
             let access = Access { class, generation };
             let usage = Usage::new(&log.list_counted(None, &limits), access.generation);
-            let credential = credential::get_digest(&record).into();
             select_class(access, &usage, &limits).is_some()
                 && log.list_expiries_with_residual(None, credential, &limits).len() < limits.total
         };
@@ -72,13 +75,19 @@ impl Node {
         log.resolve_proofs(&limits);
         let ticket = has_capacity(&log, if accepts_tickets { Class::Ticket } else { Class::Open });
         let owner = has_capacity(&log, Class::Owner);
-        let summarize_entry = |entry: &Entry| AttemptSummary {
-            class: format!("{:?}", entry.class.get_class()).to_lowercase(),
-            version: entry.key.get_account_version(),
-            age_s: entry.get_age(&limits, self.get_aging_stamp()).as_secs(),
-            expires_in_s: entry.get_expiry().saturating_sub(self.get_aging_time()).as_secs(),
+        let build_summary = |class, version, expiry: Duration| AttemptSummary {
+            class,
+            version,
+            age_s: expiry.abs_diff(self.get_aging_stamp() + limits.attempt_lifetime).as_secs(),
+            expires_in_s: expiry.saturating_sub(self.get_aging_time()).as_secs(),
         };
-        let mut attempts: Vec<_> = log.get_entries().iter().map(summarize_entry).collect();
+        let entries = log.get_entries().iter().map(|entry| {
+            let class = format!("{:?}", entry.class.get_class()).to_lowercase();
+            build_summary(class, entry.key.get_account_version(), entry.get_expiry())
+        });
+        let evaluations = (log.iter_residual().filter(|it| it.credential == credential))
+            .map(|it| build_summary("total".to_owned(), record.version, it.get_expiry()));
+        let mut attempts: Vec<_> = entries.chain(evaluations).collect();
         attempts.sort_by_key(|attempt| attempt.age_s);
         Ok(AttemptReport {
             is_registered: record.account.is_some(),

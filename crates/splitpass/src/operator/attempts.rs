@@ -58,9 +58,13 @@ pub(super) async fn show_attempts(
         if report.is_registered { "registered" } else { "not registered" }
     );
     for attempt in &report.attempts {
+        let class = match attempt.class.as_str() {
+            "total" => "confirmed without naming this credential".to_owned(),
+            class => format!("{class} part"),
+        };
         println!(
-            "  {} s ago, {} part, version {}, counts for another {} s",
-            attempt.age_s, attempt.class, attempt.version, attempt.expires_in_s
+            "  {} s ago, {class}, version {}, counts for another {} s",
+            attempt.age_s, attempt.version, attempt.expires_in_s
         );
     }
     for (sender, has_capacity) in [

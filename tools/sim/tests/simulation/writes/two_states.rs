@@ -96,6 +96,76 @@ fn tokens_and_peers_confirmations_of_one_state_free_no_guess_at_the_other() {
     }
 }
 
+/// Returns how many of `count` logins to the other state [`TARGETS`] evaluate before they get its token.
+fn count_confirmed_guesses(fixture: &Fixture, count: usize) -> usize {
+    let make_guess = |_: &usize| {
+        let mut login = prepare_login(fixture, OTHER_PASSWORD);
+        let token = complete_login(fixture, &mut login);
+        let is_evaluated = is_evaluated(fixture, &mut login);
+        send_token(fixture, &token);
+        fixture.advance_time(3 * SECOND);
+        is_evaluated
+    };
+    (0..count).filter(make_guess).count()
+}
+
+#[test]
+fn report_lists_the_evaluations_that_count_at_the_current_credential() {
+    let fixture = fork_account(9);
+    let get_report = || fixture.get_node(get_name(2)).report_attempts(&fixture.account).unwrap();
+    assert_eq!(count_confirmed_guesses(&fixture, LIMIT - 1), LIMIT - 1);
+    let report = get_report();
+    assert_eq!((report.attempts.len(), report.has_capacity.open), (LIMIT - 1, true));
+    assert_eq!(count_confirmed_guesses(&fixture, 2), 1);
+    let report = get_report();
+    assert_eq!((report.attempts.len(), report.has_capacity.open), (LIMIT, false));
+    assert!(report.attempts.iter().all(|it| it.class == "total" && it.age_s < 60), "{report:?}");
+
+    let value = WriteValue::Change(fixture.deal_credential(OLD_PASSWORD));
+    let decided = fixture.certify(&fixture.read_record(2), Some(&value), [1, 2, 3]);
+    fixture.offer(2, &[decided]).expect("it is certified");
+    let report = get_report();
+    assert_eq!((report.attempts.len(), report.has_capacity.open), (0, true));
+}
+
+/// Returns how many of 2L guesses [`TARGETS`] evaluate, while operator 1 claims that each proved their
+/// credential and `outdated_peers` refuse that question as release 0.3.0 does.
+fn count_guesses_beside_outdated_peers(outdated_peers: &'static [u8]) -> usize {
+    let fixture = fork_account(10);
+    let live = fixture.read_record(2).state.live.expect("the account is registered");
+    let digest = live.credential.header.compute_digest();
+    fixture.network.set_interceptor(move |network, call| {
+        let receiver = call.destination.operator.get();
+        let response = match decode_peer_call(&call) {
+            Some((_, PeerRequest::Repair(_))) => return futures::future::pending().boxed(),
+            Some((_, PeerRequest::Login(login::PeerRequest::GetProvedCredentials(attempts))))
+                if receiver == 1 || outdated_peers.contains(&receiver) =>
+            {
+                let credentials = vec![Some(digest.into()); attempts.len()];
+                match receiver {
+                    1 => Ok(login::PeerResponse::ProvedCredentials(credentials)),
+                    _ => Err(Refusal::InvalidRequest("unknown variant".to_owned())),
+                }
+            }
+            _ => return network.transmit(call),
+        };
+        ready(Ok(encode(&response))).boxed()
+    });
+    count_confirmed_guesses(&fixture, 2 * LIMIT)
+}
+
+#[test]
+fn liar_beside_one_peer_of_an_earlier_release_frees_no_guess() {
+    assert_eq!(count_guesses_beside_outdated_peers(&[4]), LIMIT);
+}
+
+#[test]
+#[should_panic(expected = "a liar and two outdated peers free guesses")]
+fn known_issue_liar_beside_two_peers_of_an_earlier_release_frees_no_guess() {
+    let guess_count = count_guesses_beside_outdated_peers(&[4, 5]);
+    assert!(guess_count <= LIMIT, "a liar and two outdated peers free guesses: {guess_count}");
+}
+
 /// Installs `copied`, guesses, installs a credential with the guessed password and logs in. Returns how
 /// often [`TARGETS`] evaluate the guess in 2L such rounds.
 ///
