@@ -12,4 +12,4 @@ or since such a jump (`GetElapsedTime`). It counts at most what two of them repo
 **Tests.** `recovery::clock::downtime`. `step_at_running_peers_is_no_downtime` failed before the fix. The reproduction now gives 6 and 11 guesses in all three variants.
 
 **Left.** Peers that were down during the step cannot have seen it, and peers of release 0.3.0 or earlier do not report it. Two such peers, or one and a malicious one, still confirm the step as downtime.
-That is the limit of three clocks that jump while they are down.
+That is the limit of three clocks that jump while they are down. `known_issue_step_beside_two_peers_of_an_earlier_release_is_no_downtime` is the expected failure.

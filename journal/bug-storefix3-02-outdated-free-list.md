@@ -16,7 +16,8 @@ if a later transaction exists. A start that reads an overwritten leaf now keeps 
 
 **What remains trusted.** As before, a page that is already outdated when its digest is first computed passes. If that page is the free
 list, LMDB can still overwrite a leaf. Reads then notice that only if the page went to another tree.
-The expected failures `known_issue_older_version_of_a_leaf_is_not_read_after_...` show this for a leaf. None shows it for the free list.
+The expected failures `known_issue_older_version_of_a_leaf_is_not_read_after_...` show this for a leaf. `known_issue_older_version_of_the_free_list_is_noticed_after_the_loss_of_the_digest_file`
+shows that a start accepts such a free list. It runs no checkpoint, which could abort the process.
 
 **Tests.** These tests in `tests::internal_pages` failed before: `checkpoint_refuses_an_older_version_of_the_free_list` (the process aborted),
 `start_with_an_older_version_of_the_free_list_keeps_every_row` and `start_replaces_a_leaf_that_was_overwritten_with_a_valid_digest`.

@@ -126,6 +126,20 @@ fn start_with_an_older_version_of_the_free_list_keeps_every_row() {
     assert_eq!(count_failed_reads(&store, 0..ROW_COUNT), 0);
 }
 
+/// The first start after an upgrade has no digest file either.
+#[test]
+#[should_panic(expected = "an outdated free list gets a valid digest")]
+fn known_issue_older_version_of_the_free_list_is_noticed_after_the_loss_of_the_digest_file() {
+    let fixture = build_checkpointed_fixture();
+    let old_image = DatabaseImage::read(&fixture);
+    checkpoint_row(&fixture.open_expecting(Intact), &build_key(0), &build_value(0)).unwrap();
+    restore_old_page(&fixture, &old_image, find_free_root);
+    fs::remove_file(fixture.options.directory.join("database/digests")).unwrap();
+    // No checkpoint follows, because LMDB can abort the process when it allocates a page in use.
+    let store = DiskStore::open(&fixture.options).unwrap();
+    assert_eq!(store.get_origin(), Suspect, "an outdated free list gets a valid digest");
+}
+
 /// The page and its digest are as LMDB leaves them after it has allocated a page in use.
 #[test]
 fn start_replaces_a_leaf_that_was_overwritten_with_a_valid_digest() {

@@ -1,5 +1,8 @@
 //! A node that is down while its own and its peers' wall clocks step forward.
 
+use futures::future::ready;
+use splitpass_node::ownership;
+
 use super::*;
 
 fn step_clocks(simulation: &Simulation, operators: &[u8]) {
@@ -35,6 +38,42 @@ fn step_at_running_peers_is_no_downtime() {
             }
         });
     }
+}
+
+/// Returns whether operator 1 still throttles after a step during its downtime, while `outdated_peers`
+/// refuse `GetElapsedTime` as release 0.3.0 does.
+fn is_throttling_beside_outdated_peers(outdated_peers: &'static [u8]) -> bool {
+    let simulation = &start_with_account(14);
+    simulation.network.set_interceptor(|network, call| match decode_peer_call(&call) {
+        Some((_, PeerRequest::Ownership(ownership::PeerRequest::GetElapsedTime(_))))
+            if outdated_peers.contains(&call.destination.operator.get()) =>
+        {
+            let refusal = Refusal::InvalidRequest("unknown variant".to_owned());
+            ready(Ok(encode(&Err::<(), _>(refusal)))).boxed()
+        }
+        _ => network.transmit(call),
+    });
+    simulation.block_on(async {
+        exhaust_guesses(simulation, &[1, 2, 3]).await;
+        crash_nodes(simulation, &[1]);
+        step_clocks(simulation, &[1, 2, 3, 4, 5]);
+        simulation.sleep(MINUTE).await;
+        start_nodes(simulation, &[1]);
+        simulation.sleep(MINUTE).await;
+        is_throttling(simulation, 1).await
+    })
+}
+
+#[test]
+fn step_beside_one_peer_of_an_earlier_release_is_no_downtime() {
+    assert!(is_throttling_beside_outdated_peers(&[2]));
+}
+
+#[test]
+#[should_panic(expected = "two outdated peers confirm a step as downtime")]
+fn known_issue_step_beside_two_peers_of_an_earlier_release_is_no_downtime() {
+    let is_throttling = is_throttling_beside_outdated_peers(&[2, 3]);
+    assert!(is_throttling, "two outdated peers confirm a step as downtime");
 }
 
 #[test]
