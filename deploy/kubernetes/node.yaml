@@ -30,7 +30,8 @@ spec:
             - { name: datagrams, containerPort: 7400, protocol: UDP }
             - { name: peer, containerPort: 7401 }
             - { name: metrics, containerPort: 7402 }
-          # The ports open after the log has been replayed.
+          # The ports open after the log has been replayed, and after a start without the file of digests has
+          # read the whole database. That read begins anew after a kill, so these 30 minutes must cover it.
           startupProbe:
             httpGet: { path: /livez, port: metrics }
             periodSeconds: 2
