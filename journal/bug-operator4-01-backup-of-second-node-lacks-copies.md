@@ -1,6 +1,6 @@
 # The backups of an operator with several nodes lacked copies, and reported success
 
-**Found by** a language model that read [the previous fix](bug-nodefix3-01-backup-abandons-healthy-owners.md), and shown on the real programs by another that tested the operator's tools.
+**Found by** a language model that read [the previous fix](bug-nodefix3-01-backup-abandons-distant-owners.md), and shown on the real programs by another that tested the operator's tools.
 
 **Symptom.** All of an operator's nodes rebuilt and took a backup at once, with distant peers. In the simulator, the first of two nodes collected all 832 of its copies, and the second none of 768.
 
@@ -19,3 +19,4 @@ with 1,024 partitions. No encoding changed: the warning uses the existing respon
 
 **Tests.** `each_of_several_rebuilt_nodes_collects_the_copies_of_distant_peers` failed before. The other tests in `recovery::shares::copies::backups`, and
 `backup_that_lacks_copies_warns_and_fails_if_it_has_fewer_than_three_shares` on the real programs, check the new report, and were not run without it.
+The tester's script, with three nodes at 80 ms, now logs in all 30 accounts.

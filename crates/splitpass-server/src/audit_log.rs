@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::AsFd;
-use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -73,15 +73,16 @@ struct State {
 struct Writer {
     path: PathBuf,
     file: File,
+    /// Whether `file` ends within a line that this writer will not complete.
+    needs_line_break: bool,
     state: Arc<State>,
 }
 
 impl AuditLog {
     pub(crate) fn open(path: &Path) -> Result<Arc<Self>, ServerError> {
-        let file = open_file(path).map_err(ServerError::for_file(path))?;
         let (commands, receiver) = sync_channel(MAX_QUEUED_LINES);
         let state = Arc::<State>::default();
-        let writer = Writer { path: path.to_owned(), file, state: Arc::clone(&state) };
+        let writer = Writer::open(path, Arc::clone(&state)).map_err(ServerError::for_file(path))?;
         let builder = std::thread::Builder::new().name("audit-log".to_owned());
         builder.spawn(move || writer.run(&receiver)).map_err(ServerError::Runtime)?;
         let retention = Mutex::new(Retention::Pending(Vec::new()));
@@ -235,6 +236,12 @@ impl Write for LineWriter<'_> {
 }
 
 impl Writer {
+    fn open(path: &Path, state: Arc<State>) -> io::Result<Self> {
+        let file = open_file(path)?;
+        let needs_line_break = has_partial_line(&file, path);
+        Ok(Self { path: path.to_owned(), file, needs_line_break, state })
+    }
+
     fn run(mut self, commands: &Receiver<Command>) {
         let (mut sync_time, mut is_dirty, mut reported_count) = (Instant::now(), false, 0);
         loop {
@@ -289,10 +296,17 @@ impl Writer {
     ) -> io::Result<()> {
         if self.state.needs_reopen.swap(false, SeqCst) {
             // The old file may be the reason for the reopening.
-            let _ = self.sync_file();
-            self.file = (open_file(&self.path))
+            let is_synced = self.sync_file().is_ok();
+            let reopened = Self::open(&self.path, Arc::clone(&self.state))
                 .inspect_err(|_| self.state.needs_reopen.store(true, SeqCst))?;
-            *offset = 0;
+            match is_synced && *offset > 0 && is_same_regular_file(&self.file, &reopened.file) {
+                true => self.file = reopened.file,
+                false => (*self, *offset) = (reopened, 0),
+            }
+        }
+        if self.needs_line_break {
+            self.file.write_all(b"\n")?;
+            self.needs_line_break = false;
         }
         while *offset < lines.len() {
             match self.file.write(&lines[*offset..])? {
@@ -340,6 +354,20 @@ fn open_file(path: &Path) -> io::Result<File> {
     Ok(file)
 }
 
+/// Returns whether `file` is a regular one whose last byte, read through `path`, is no line break.
+fn has_partial_line(file: &File, path: &Path) -> bool {
+    let metadata = file.metadata().ok().filter(|metadata| metadata.is_file());
+    let Some(offset) = metadata.and_then(|it| it.len().checked_sub(1)) else { return false };
+    let mut last_byte = [0];
+    let result = File::open(path).and_then(|reader| reader.read_exact_at(&mut last_byte, offset));
+    result.is_ok() && last_byte != *b"\n"
+}
+
+fn is_same_regular_file(first: &File, second: &File) -> bool {
+    let (Ok(first), Ok(second)) = (first.metadata(), second.metadata()) else { return false };
+    first.is_file() && (first.dev(), first.ino()) == (second.dev(), second.ino())
+}
+
 fn build_stall_error() -> AuditError {
     AuditError(format!("a write has stalled for {STALL_TIMEOUT:?}"))
 }
@@ -351,6 +379,42 @@ fn build_full_error() -> AuditError {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn first_line_after_a_start_or_a_rotation_does_not_join_a_partial_line() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("audit.log");
+        for (contents, expected_prefix) in [("", ""), ("{}\n", "{}\n"), ("{}\n{", "{}\n{\n")] {
+            std::fs::write(&path, contents).unwrap();
+            let log = AuditLog::open(&path).unwrap();
+            for _ in 0..2 {
+                log.append_line(b"next\n");
+                log.sync().await.unwrap();
+                let expected = format!("{expected_prefix}next\n");
+                assert_eq!(std::fs::read_to_string(&path).unwrap(), expected);
+                std::fs::remove_file(&path).unwrap();
+                std::fs::write(&path, contents).unwrap();
+                log.reopen();
+            }
+        }
+    }
+
+    #[test]
+    fn reopening_continues_a_partial_write_only_in_the_same_file() {
+        for is_rotated in [false, true] {
+            let directory = tempfile::tempdir().unwrap();
+            let (path, lines) = (directory.path().join("audit.log"), b"first\nsecond\n");
+            let mut offset = 9;
+            let mut writer = Writer::open(&path, Arc::default()).unwrap();
+            writer.write_lines(&lines[..offset], &mut 0, false).unwrap();
+            if is_rotated {
+                std::fs::rename(&path, directory.path().join("audit.log.1")).unwrap();
+            }
+            writer.state.needs_reopen.store(true, SeqCst);
+            writer.write_lines(lines, &mut offset, true).unwrap();
+            assert_eq!(std::fs::read(&path).unwrap(), lines, "is_rotated: {is_rotated}");
+        }
+    }
 
     #[tokio::test]
     async fn a_stalled_file_blocks_no_caller_and_every_line_is_written_or_counted() {
