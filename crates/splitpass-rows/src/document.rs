@@ -1,4 +1,4 @@
-//! One JSON document: an array of users, or an object with the member `users`, as Firebase and
+//! One JSON document: an array of users, or an object with such arrays, as Firebase and
 //! Keycloak export it. `serde_json` parses one value at a time, so the memory is that of one user.
 
 use std::io::{self, BufRead, Read};
@@ -10,53 +10,60 @@ use crate::source::Source;
 use crate::{Column, FormatError, MAX_ROW_BYTES, Row, json};
 
 const SEPARATORS: &[u8] = b" \t\r\n,:";
+const NUMBER_BYTES: &[u8] = b"0123456789+-.eE";
+/// Keycloak lists the users of a storage provider separately, with any hashes that it holds for them.
+const USER_ARRAY_NAMES: [&str; 2] = ["users", "federatedUsers"];
+
+/// The type of the document's outermost value.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Root {
+    Array,
+    Object,
+}
 
 /// Keeps the first bytes that pass through it.
 struct Recorder<'a, R>(&'a mut Source<R>, Vec<u8>);
 
 /// Returns whether `start`, which begins with a bracket, is no first line of JSON Lines or CSV.
-pub(crate) fn is_document(start: &[u8], columns: &[Column]) -> io::Result<bool> {
+pub(crate) fn is_document(start: &[u8], columns: &[Column], root: Root) -> io::Result<bool> {
     let is_row =
         json::read_row(&mut Source::new(start), columns)?.is_some_and(|it| it.fields.is_ok());
     // In a realm's export, `users` may begin after `start`.
     let is_indented = start.trim_ascii_start().starts_with(b"{\n")
         || start.trim_ascii_start().starts_with(b"{\r");
     let source = &mut Source::new(start);
-    let has_users =
-        enter_users(source).is_ok() && matches!(source.skip_bytes(SEPARATORS)?, Some(b'{' | b']'));
+    let has_users = enter_users(source, root).is_ok()
+        && matches!(source.skip_bytes(SEPARATORS)?, Some(b'{' | b']'));
     Ok(!is_row && (has_users || is_indented))
 }
 
 /// Consumes the input up to the first user.
-pub(crate) fn enter_users(source: &mut Source<impl BufRead>) -> io::Result<()> {
-    if source.skip_bytes(SEPARATORS)? == Some(b'{') {
-        source.consume(1)?;
-        while source.skip_bytes(SEPARATORS)? == Some(b'"') {
-            let name: String = read_value(source)?;
-            source.skip_bytes(SEPARATORS)?;
-            if name == "users" {
-                break;
-            }
-            read_value::<IgnoredAny>(source)?;
-        }
-    }
-    match source.skip_bytes(SEPARATORS)? {
-        Some(b'[') => source.consume(1),
-        _ => Err(io::Error::other(
+pub(crate) fn enter_users(source: &mut Source<impl BufRead>, root: Root) -> io::Result<()> {
+    source.skip_bytes(SEPARATORS)?;
+    source.consume(1)?;
+    match root == Root::Array || enter_next_array(source)? {
+        true => Ok(()),
+        false => Err(io::Error::other(
             "the JSON document has no array `users`; JSON Lines must have one object per line",
         )),
     }
 }
 
-/// Returns `None` at the end of the array.
+/// Returns `None` after the last array of users.
 pub(crate) fn read_row(
     source: &mut Source<impl BufRead>,
     columns: &[Column],
+    root: Root,
 ) -> io::Result<Option<Row>> {
-    match source.skip_bytes(SEPARATORS)? {
-        Some(b'{') => {}
-        Some(b']') => return check_end(source).map(|()| None),
-        _ => return Err(build_syntax_error(source.get_next_line())),
+    loop {
+        match source.skip_bytes(SEPARATORS)? {
+            Some(b'{') => break,
+            Some(b']') => source.consume(1)?,
+            _ => return Err(build_syntax_error(source.get_next_line())),
+        }
+        if root == Root::Array || !enter_next_array(source)? {
+            return check_end(source, root).map(|()| None);
+        }
     }
     let first_line = source.get_next_line();
     let mut recorder = Recorder(source, Vec::new());
@@ -70,15 +77,33 @@ pub(crate) fn read_row(
     Ok(Some(Row::new([first_line, source.line], fields)))
 }
 
-/// Fails if another document follows, whose users would otherwise be lost without a message.
-fn check_end(source: &mut Source<impl BufRead>) -> io::Result<()> {
-    source.consume(1)?;
+/// Consumes the root's members up to the start of an array of users. Returns `false` if none follows.
+fn enter_next_array(source: &mut Source<impl BufRead>) -> io::Result<bool> {
     while source.skip_bytes(SEPARATORS)? == Some(b'"') {
-        read_value::<IgnoredAny>(source)?;
-        source.skip_bytes(SEPARATORS)?;
-        read_value::<IgnoredAny>(source)?;
+        let name: String = read_value(source)?;
+        let has_users = USER_ARRAY_NAMES.contains(&name.as_str());
+        match source.skip_bytes(SEPARATORS)? {
+            Some(b'[') if has_users => return source.consume(1).map(|()| true),
+            Some(byte) if has_users && byte != b'n' => {
+                let line = source.get_next_line();
+                return Err(io::Error::other(format!("`{name}` in line {line} is not an array")));
+            }
+            Some(b'-' | b'0'..=b'9') => _ = source.skip_bytes(NUMBER_BYTES)?,
+            _ => _ = read_value::<IgnoredAny>(source)?,
+        }
     }
-    match source.skip_bytes(b" \t\r\n}")? {
+    Ok(false)
+}
+
+/// Fails if the document is truncated or another follows. Either would lose users without a message.
+fn check_end(source: &mut Source<impl BufRead>, root: Root) -> io::Result<()> {
+    if root == Root::Object {
+        if source.skip_bytes(SEPARATORS)? != Some(b'}') {
+            return Err(build_syntax_error(source.get_next_line()));
+        }
+        source.consume(1)?;
+    }
+    match source.skip_bytes(SEPARATORS)? {
         None => Ok(()),
         Some(_) => Err(io::Error::other(format!(
             "line {} follows the end of the JSON document; import one document at a time",
@@ -87,7 +112,7 @@ fn check_end(source: &mut Source<impl BufRead>) -> io::Result<()> {
     }
 }
 
-/// After a number, this also consumes the next byte, which is a separator or a closing brace.
+/// The value must not be a number, after which `serde_json` also consumes the next byte.
 fn read_value<T: DeserializeOwned>(source: &mut Source<impl BufRead>) -> io::Result<T> {
     let result = T::deserialize(&mut serde_json::Deserializer::from_reader(&mut *source));
     result.map_err(|error| convert_error(error, source.line))

@@ -18,6 +18,7 @@ use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
 
 use self::column::Cells;
 use self::csv::CsvReader;
+use self::document::Root;
 use self::source::Source;
 
 /// The longest row, with its ignored fields. The header must also end within as many bytes.
@@ -79,9 +80,9 @@ pub enum FormatError {
 enum Format {
     Csv(Box<CsvReader>),
     JsonLines,
-    /// The source is inside the array of users.
-    Document,
-    /// The array has ended.
+    /// The source is inside an array of users.
+    Document(Root),
+    /// The document has ended.
     Finished,
 }
 
@@ -103,8 +104,8 @@ impl<R: Read> RowReader<R> {
         input.by_ref().take(MAX_ROW_BYTES as u64).read_to_end(&mut start)?;
         let format = detect_format(&start, columns)?;
         let mut source = Source::new(BufReader::new(Cursor::new(start).chain(input)));
-        if matches!(format, Format::Document) {
-            document::enter_users(&mut source)?;
+        if let Format::Document(root) = format {
+            document::enter_users(&mut source, root)?;
         }
         Ok(Self { source, columns, format })
     }
@@ -115,8 +116,8 @@ impl<R: Read> RowReader<R> {
         match format {
             Format::Csv(reader) => reader.read_row(source),
             Format::JsonLines => json::read_row(source, columns),
-            Format::Document => {
-                let row = document::read_row(source, columns)?;
+            Format::Document(root) => {
+                let row = document::read_row(source, columns, *root)?;
                 if row.is_none() {
                     *format = Format::Finished;
                 }
@@ -128,9 +129,11 @@ impl<R: Read> RowReader<R> {
 }
 
 fn detect_format(start: &[u8], columns: &'static [Column]) -> io::Result<Format> {
+    let is_document = |root| document::is_document(start, columns, root);
     match start.trim_ascii_start().first() {
         None => return Err(io::Error::other("it is empty")),
-        Some(b'{' | b'[') if document::is_document(start, columns)? => return Ok(Format::Document),
+        Some(b'[') if is_document(Root::Array)? => return Ok(Format::Document(Root::Array)),
+        Some(b'{') if is_document(Root::Object)? => return Ok(Format::Document(Root::Object)),
         Some(b'{') => return Ok(Format::JsonLines),
         Some(_) => {}
     }

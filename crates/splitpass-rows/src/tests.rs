@@ -116,6 +116,8 @@ fn an_unknown_format_is_refused_as_a_whole() {
         ("{\"users\":[\n{\"id\":1,\"hash\":\"x\"},\n{\"id\":2", "truncated or malformed at line 3"),
         ("{\"users\":[\n{\"id\":1,\"hash\":\"x\"}", "truncated or malformed at line 2"),
         ("{\"users\":[],\"a\":1}\n{\"users\":[]}", "line 2 follows the end"),
+        ("{\"users\":[],\n\"federatedUsers\":{\"id\":1}}", "`federatedUsers` in line 2 is not"),
+        ("{\"users\":[{\"id\":1,\"hash\":\"x\"}],\"n\":true,\n", "truncated or malformed"),
         ("id,hash,ID\n", "two columns"),
     ] {
         let message = read_bytes(text.as_bytes()).expect_err(text).to_string();
@@ -136,6 +138,23 @@ fn users_of_a_document_are_found_after_a_long_member_and_named_by_line() {
         build_row(6, "2"),
     ];
     assert_eq!(read_rows(&text), expected);
+}
+
+#[test]
+fn every_array_of_users_in_a_document_is_read() {
+    let [first, second] = [1, 2].map(|id| format!("[{{\"id\":{id},\"hash\":\"#\"}}]"));
+    for members in [
+        format!("\"users\":{first},\"n\":0,\n\"federatedUsers\":{second}"),
+        format!("\"federatedUsers\":{first},\n\"users\":{second},\"n\":0"),
+        format!("\"users\":{first},\"federatedUsers\":[],\n\"users\":{second}"),
+        format!("\"federatedUsers\":null,\"users\":{first},\n\"federatedUsers\":{second}"),
+        format!("\"federatedUsers\":{first},\n\"federatedUsers\":{second}"),
+    ] {
+        let text = format!("{{\"realm\":\"shop\",{members}}}");
+        assert_eq!(read_rows(&text), [build_row(1, "1"), build_row(2, "2")], "{text}");
+    }
+    let rows = read_rows("{\"users\":[],\"federatedUsers\":[\n{\"id\":1,\"credentials\":[]}]}");
+    assert_eq!(rows, [([2, 2], Err(FormatError::Credentials))]);
 }
 
 /// Returns a row as `firebase auth:export` writes it, which quotes no URL.
