@@ -164,6 +164,19 @@ describe("PostgreSQL", () => {
     await report;
   });
 
+  it("has its timeouts in a transaction on a connection that has lost its settings", async () => {
+    await using database = connectToPostgresql(getUrl({}), true);
+    // A pooler in transaction mode runs each transaction on any of its server connections.
+    await sql`RESET ALL`.execute(database);
+    const query = sql`SELECT current_setting('statement_timeout') AS statement,
+      current_setting('idle_in_transaction_session_timeout') AS idle`;
+    assert.deepEqual((await query.execute(database)).rows, [{ statement: "0", idle: "0" }]);
+    const { rows } = await database
+      .transaction()
+      .execute((transaction) => query.execute(transaction));
+    assert.deepEqual(rows, [{ statement: "5s", idle: "5s" }]);
+  });
+
   it("closes a connection that cannot write", async () => {
     await using database = connectToPostgresql(getUrl({}), true);
     const deleteNothing = () => database.deleteFrom("items").where("key", "=", "").execute();

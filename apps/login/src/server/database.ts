@@ -2,22 +2,26 @@ import { existsSync } from "node:fs";
 import { Socket } from "node:net";
 
 import Sqlite from "better-sqlite3";
-import { type Generated, Kysely, PostgresDialect, sql } from "kysely";
+import { type Generated, Kysely, sql } from "kysely";
 import pg from "pg";
 
 import { isPostgresUrl } from "./config.js";
 import type { EventType } from "./events.js";
 import { logError } from "./log.js";
 import { isEmpty, listMissingMigrations, migrateDatabase } from "./migrator.js";
-import { ImmediateSqliteDialect, isPostgresql } from "./transactions.js";
+import { ConfiguredPostgresDialect, ImmediateSqliteDialect, isPostgresql } from "./transactions.js";
 
 /** The longest wait for a PostgreSQL connection, and for the execution of a statement. */
 const STATEMENT_TIMEOUT_MS = 5000;
 /** Closes a connection whose server has not even reported the statement's timeout. */
 const SOCKET_TIMEOUT_MS = 2 * STATEMENT_TIMEOUT_MS;
-/** The second setting releases the locks of an instance that is paused or cut off. */
-const TIMEOUT_SETTINGS = `SET statement_timeout = ${STATEMENT_TIMEOUT_MS};
-  SET idle_in_transaction_session_timeout = ${STATEMENT_TIMEOUT_MS}`;
+const SESSION_SETTINGS = `SET statement_timeout = ${STATEMENT_TIMEOUT_MS}`;
+/**
+ * A pooler in transaction mode does not keep a session's settings. The second one releases the locks
+ * of an instance that is paused or cut off.
+ */
+const TRANSACTION_SETTINGS = `SET LOCAL statement_timeout = ${STATEMENT_TIMEOUT_MS};
+  SET LOCAL idle_in_transaction_session_timeout = ${STATEMENT_TIMEOUT_MS}`;
 
 /** The SQLSTATE of a write to a standby. */
 const READ_ONLY_CODE = "25006";
@@ -205,13 +209,14 @@ export function connectToPostgresql(url: string, hasTimeouts: boolean): Database
       if (code === READ_ONLY_CODE) void (client as unknown as pg.Client).end();
     });
   });
-  return new Kysely({ dialect: new PostgresDialect({ pool }) });
+  const setupSql = hasTimeouts ? TRANSACTION_SETTINGS : "";
+  return new Kysely({ dialect: new ConfiguredPostgresDialect({ pool }, setupSql) });
 }
 
 /** Refuses a standby, which accepts no login and may still have sessions that have ended. */
 async function prepareConnection(client: pg.ClientBase): Promise<void> {
-  // PgBouncer refuses these settings as startup parameters.
-  await client.query(TIMEOUT_SETTINGS);
+  // PgBouncer refuses this setting as a startup parameter.
+  await client.query(SESSION_SETTINGS);
   const { rows } = await client.query("SELECT WHERE pg_is_in_recovery()");
   if (rows.length > 0) throw new Error("the PostgreSQL server is a standby");
 }

@@ -3,6 +3,9 @@
 import {
   CompiledQuery,
   type DatabaseConnection,
+  PostgresDialect,
+  type PostgresDialectConfig,
+  PostgresDriver,
   PostgresIntrospector,
   sql,
   SqliteDialect,
@@ -26,6 +29,33 @@ export class ImmediateSqliteDialect extends SqliteDialect {
 class ImmediateSqliteDriver extends SqliteDriver {
   override async beginTransaction(connection: DatabaseConnection): Promise<void> {
     await connection.executeQuery(CompiledQuery.raw("BEGIN IMMEDIATE"));
+  }
+}
+
+/** Runs `setupSql` at the start of each transaction, in the round trip of its `BEGIN`. */
+export class ConfiguredPostgresDialect extends PostgresDialect {
+  constructor(
+    private readonly config: PostgresDialectConfig,
+    private readonly setupSql: string,
+  ) {
+    super(config);
+  }
+
+  override createDriver(): PostgresDriver {
+    return new ConfiguredPostgresDriver(this.config, this.setupSql);
+  }
+}
+
+class ConfiguredPostgresDriver extends PostgresDriver {
+  constructor(
+    config: PostgresDialectConfig,
+    private readonly setupSql: string,
+  ) {
+    super(config);
+  }
+
+  override async beginTransaction(connection: DatabaseConnection): Promise<void> {
+    await connection.executeQuery(CompiledQuery.raw(`BEGIN; ${this.setupSql}`));
   }
 }
 
