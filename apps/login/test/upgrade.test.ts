@@ -216,4 +216,25 @@ for (const database of DATABASES) {
     agent.cookies.set("login-browser", { value: contents.claimant, path: "/" });
     assert.equal(await claim(contents.claimedLink), undefined);
   });
+
+  it(`in ${database}, a logout ends a link and a permit of version 3`, async (context) => {
+    const contents = readContents<never, "claimedLink" | "claimant">(3);
+    const deployment = new Deployment();
+    context.after(() => deployment.stop());
+    await deployment.start({ database, hasBrowser: false });
+    const { location } = await loadFixture(deployment, 3, {});
+    await deployment.stopInstances();
+    deployment.config.database = location;
+    await deployment.startInstances(contents.time - Date.now());
+
+    const agent = new UserAgent(deployment);
+    agent.cookies.set("login-browser", { value: contents.claimant, path: "/" });
+    const link = { link: contents.claimedLink };
+    assert.equal((await agent.post("link/inspect", link)).code, undefined);
+    await agent.post("account/logout", { isEverywhere: false });
+    assert.equal((await agent.post("link/claim", link)).code, "invalid_link");
+    await using upgraded = await openDatabase(location);
+    const permits = upgraded.selectFrom("items").select("key").where("key", "like", "permit:%");
+    assert.deepEqual(await permits.execute(), []);
+  });
 }

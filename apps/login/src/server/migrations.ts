@@ -89,6 +89,7 @@ export const MIGRATIONS: Record<string, Migration> = {
       .where("is_link_required", "=", 1)
       .execute();
     for (const kind of TOKEN_KINDS) await addMissingSessionIds(database, kind);
+    await bindLinksToBrowsers(database);
     await sql`
       INSERT INTO items (key, value, counter, expiry_time)
       SELECT ${`decoys:${hashSecret("parts-per-million")}`}, value, counter * 10000, expiry_time
@@ -262,6 +263,15 @@ async function extendTables({ schema }: Database): Promise<void> {
     .addColumn("due_time", "double precision", required)
     .execute();
   await schema.createIndex("messages_by_due_time").on("messages").column("due_time").execute();
+}
+
+/** A logout finds a browser's claims and permits by their tag. Only a claim's value names the browser. */
+async function bindLinksToBrowsers(database: Database): Promise<void> {
+  for await (const { key, value: browserId } of listItems<string>(database, "claim")) {
+    const changes = { tag: `claim:${hashSecret(browserId)}` };
+    await database.updateTable("items").set(changes).where("key", "=", key).execute();
+  }
+  await database.deleteFrom("items").where("key", "like", "permit:%").execute();
 }
 
 /** Gives the tokens of release 0.2.0 the `sid` of their logout notice, which their ID tokens copy. */
