@@ -21,3 +21,6 @@ That costs one item for each such account. A password that an earlier release re
 "takes a reset by code with the lost generation for a new password, without a session" failed before it.
 
 **Rejected.** Storing only the last loss that the account has seen. The service would then report a new password to every user of the partition.
+
+**A wrong guess.** A language model suspected that the stored token stops being current after a key rotation or an operator's replacement, and so reports a false new
+password. It does not, because operators verify it with every key that its signers ever had. The last two tests of `data-loss.test.ts` show that. Both fail if the token counts as ended.

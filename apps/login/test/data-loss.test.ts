@@ -1,12 +1,19 @@
 // After `accept-data-loss`, the cluster issues the generations of lost passwords again.
 
 import assert from "node:assert/strict";
-import { rmSync } from "node:fs";
+import { copyFileSync, renameSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, it } from "node:test";
 
-import { BINARY } from "../../../sdk/test/support/processes.js";
-import { Deployment, NEW_PASSWORD, PASSWORD, type User, waitUntil } from "./support/deployment.js";
+import { BINARY, runCommand } from "../../../sdk/test/support/processes.js";
+import {
+  createCookies,
+  Deployment,
+  NEW_PASSWORD,
+  PASSWORD,
+  type User,
+  waitUntil,
+} from "./support/deployment.js";
 import { runProgram } from "./support/programs.js";
 import { type Tokens, UserAgent } from "./support/user-agent.js";
 
@@ -17,6 +24,46 @@ const deployment = new Deployment();
 let victims: Record<"link" | "code" | "twice", User & { agent: UserAgent; tokens: Tokens }>;
 /** Each has changed its password and logged out. Only the first one's change is lost. */
 let loggedOutUsers: Record<"lost" | "kept", User>;
+/** Operators 1 to 3 have signed the stored token of each one's password, which survives the loss. */
+let dormantUsers: Record<"rotation" | "replacement", User>;
+
+function getOperatorPath(operator: number, name = ""): string {
+  return join(deployment.cluster.directory, `operator-${operator}`, name);
+}
+
+function runOperator(operator: number, ...args: string[]) {
+  return runProgram(BINARY, ["operator", `--dir=${getOperatorPath(operator)}`, ...args]);
+}
+
+/** Repeats a command, which refuses while a node is starting or recovering. */
+function retryOperator(operator: number, ...args: string[]): Promise<void> {
+  return waitUntil(`operator ${operator} completes ${args.join(" ")}`, () =>
+    runOperator(operator, ...args).then(
+      () => true,
+      () => false,
+    ),
+  );
+}
+
+async function createDormantUser(): Promise<User> {
+  const user = await deployment.createUser();
+  const username = await deployment.getUsername(user.email);
+  await (await deployment.createClient()).changePassword(username, PASSWORD, NEW_PASSWORD);
+  const challenge = await deployment.post("challenge", {});
+  const client = await deployment.createClient([1, 2, 3]);
+  const { token, proof } = await client.login(username, NEW_PASSWORD, { challenge });
+  const answer = await deployment.post("login", { username, token, proof }, createCookies());
+  assert.equal(answer.email, user.email);
+  return { ...user, password: NEW_PASSWORD };
+}
+
+async function assertPasswordIsKnown(user: User): Promise<void> {
+  const query = deployment.database.selectFrom("accounts").select(["code_serial", "session_epoch"]);
+  const readRow = () => query.where("id", "=", user.subject).executeTakeFirstOrThrow();
+  const initialRow = await readRow();
+  await deployment.logIn(user);
+  assert.deepEqual(await readRow(), initialRow);
+}
 
 async function changePassword(user: User, changeCount: number) {
   const [client, username] = [
@@ -47,6 +94,7 @@ before(async () => {
   const createUser = () => deployment.createUser();
   const [link, code, twice] = [await createUser(), await createUser(), await createUser()];
   const [lost, kept] = [await createUser(), await changePasswordAndLogOut(await createUser())];
+  dormantUsers = { rotation: await createDormantUser(), replacement: await createDormantUser() };
   await cluster.waitForReplication();
   await cluster.stopOperators(4, 5);
   loggedOutUsers = { lost: await changePasswordAndLogOut(lost), kept };
@@ -57,22 +105,10 @@ before(async () => {
   };
 
   await cluster.stopOperators(1, 2, 3);
-  const getPath = (operator: number) => join(cluster.directory, `operator-${operator}`);
   for (const operator of [1, 2, 3]) {
-    rmSync(join(getPath(operator), "node-1/data"), { recursive: true });
+    rmSync(getOperatorPath(operator, "node-1/data"), { recursive: true });
   }
-  const acceptLoss = (operator: number) =>
-    waitUntil(`operator ${operator} accepts the loss`, () =>
-      runProgram(BINARY, [
-        "operator",
-        `--dir=${getPath(operator)}`,
-        "accept-data-loss",
-        "--yes",
-      ]).then(
-        () => true,
-        () => false,
-      ),
-    );
+  const acceptLoss = (operator: number) => retryOperator(operator, "accept-data-loss", "--yes");
   await Promise.all([cluster.startOperators(1, 2, 3, 4, 5), ...[1, 2, 3].map(acceptLoss)]);
 });
 after(() => deployment.stop());
@@ -123,4 +159,41 @@ it("does not take a password that survived the loss for a new one", async () => 
   const codeSerial = await readCodeSerial(user);
   await deployment.logIn({ ...user, password: LOST_PASSWORD });
   assert.equal(await readCodeSerial(user), codeSerial);
+});
+
+it("does not take a password for a new one after a key of its stored token is retired", async () => {
+  const restartNode = async () => {
+    await deployment.cluster.stopOperators(1);
+    await deployment.cluster.startOperators(1);
+  };
+  await runOperator(1, "rotate", "prepare");
+  await restartNode();
+  await retryOperator(1, "rotate", "activate");
+  await retryOperator(1, "rotate", "retire", "--immediately");
+  await restartNode();
+  await assertPasswordIsKnown(dormantUsers.rotation);
+});
+
+it("does not take a password for a new one after a signer of its stored token is replaced", async () => {
+  const { cluster, directory } = deployment;
+  const [newPath, proposal] = [join(directory, "new"), join(directory, "proposal.json")];
+  const runSetup = (...args: string[]) =>
+    runCommand(BINARY, ["setup", ...args, `--dir=${newPath}`], { input: `${PASSWORD} backup\n` });
+  await cluster.stopOperators(2);
+  const template = `--node-template=${getOperatorPath(2, "node-template.toml")}`;
+  runSetup("init", "--operator=2", `--node=127.0.0.1:${cluster.getPort(2)}`, template);
+  await retryOperator(3, "propose-replacement", proposal, `--entry=${newPath}/entry-2.json`);
+  for (const operator of [4, 5]) await runOperator(operator, "sign", proposal, "--yes");
+  await runOperator(5, "apply", proposal);
+  runSetup(
+    "rejoin",
+    proposal,
+    `--cluster=${getOperatorPath(5, "cluster.json")}`,
+    "--password-stdin",
+  );
+  copyFileSync(getOperatorPath(2, "node-1/node.toml"), join(newPath, "node-1/node.toml"));
+  rmSync(getOperatorPath(2), { recursive: true });
+  renameSync(newPath, getOperatorPath(2));
+  await cluster.startOperators(2);
+  await assertPasswordIsKnown(dormantUsers.replacement);
 });
