@@ -9,3 +9,6 @@
 - **Test:** `apps/login/test/transitions.test.ts`, "sends a logout notice after another program's change, although no session is used".
 - **Rejected:** Deleting the session too. After an accepted loss, its token is [the only evidence](bug-provider-17-generation-after-a-loss.md)
   that a repeated generation is a new password.
+- **Still open:** With over 1,200 such sessions per instance, a notice can take more than a minute (`scripts/known-issues/login/late-logout-notice.mjs`).
+  No attempt was made. Operators answer only about one token at a time, so a minute for a million sessions takes 17,000 checks a second, each at three operators
+  or more. A feed of writes would be a new protocol, and would show its reader who changes a password.
