@@ -9,5 +9,6 @@
 - **Cost:** Such a user opens a link and chooses a password at the first login.
 - **Test:** `apps/login/test/transitions.test.ts`, "gives a legacy password no ticket after ...". `apps/login/test/outcomes.test.ts`,
   "an imported user gets in by link after a suspension".
-- **Rerun:** The script's first login is now refused. A copy that counts this refusal no longer shows the bug.
+- **Rerun:** The script's first login is now refused. A copy that continues after the refusal does not show the bug at release 0.4.0. All three logins
+  get `link_required`, no change or deletion succeeds, and each owner gets in by link.
 - **Notes:** A test in `operations.test.ts` relied on the bug in its set-up, and no longer suspends its user.
