@@ -143,10 +143,11 @@ impl Exchange {
         .await
     }
 
-    /// Waits for `duration` while the requests use every route. Their replies are queued.
+    /// Waits for `duration` while the requests use every route. Their replies only update the
+    /// operation's reports, because a queued one would stop the others' changes of carrier.
     pub async fn sleep(&mut self, duration: Duration) {
         let wake_time = self.get_time() + duration;
-        poll_fn(|context| self.poll_requests(context, Mode::Blocked, &|_| wake_time)).await;
+        while self.receive_reply(Mode::Blocked, &|_| wake_time).await.is_some() {}
     }
 
     /// Returns the next reply, or `None` at `end_time` or when no request is outstanding.

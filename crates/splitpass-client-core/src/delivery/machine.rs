@@ -117,6 +117,8 @@ pub struct Delivery {
     /// Whether a datagram has brought a reply, even one that another carrier had overtaken.
     has_datagram_reply: bool,
     avoids_relay: bool,
+    /// Whether the last packet, or before any the route's last reply, came without the relay.
+    has_direct_packet: bool,
     /// This operator's position, from 1, among those whose connections show if hints are forged.
     pub(super) probe_number: Option<u32>,
     /// Whether a retry waits until another operator has answered its own.
@@ -194,6 +196,7 @@ impl Delivery {
         Self {
             fallback: route.get_carrier(now),
             fallback_time: now,
+            has_direct_packet: route.get_carrier(now) != Relay,
             route,
             allowed,
             requests: Vec::new(),
@@ -267,6 +270,7 @@ impl Delivery {
             }
             return None;
         };
+        self.has_direct_packet = carrier != Relay;
         let is_shed = matches!(body, ReplyBody::Hint(Hint::Overloaded | Hint::RateLimited));
         if carrier == Https && !is_shed {
             (conditions.has_connected, self.silence.connection) = (true, None);
@@ -613,7 +617,7 @@ impl Delivery {
             (conditions.mode == Mode::Blocked, self.is_congested(conditions));
         let timeout_count = self.pending.map_or(0, |pending| pending.timeout_count);
         let mut timeout = self.get_timeout(carrier, conditions);
-        let relay = request.schedules[Relay as usize];
+        let [relay, _, https] = request.schedules;
         match (carrier, state) {
             (_, State::Stopped) | (Https, State::Sent) => return None,
             (Datagram, _) if request.has_large_datagram => {
@@ -622,6 +626,16 @@ impl Delivery {
                 return is_blocked.then_some(last_time.max(request.submit_time) + delay);
             }
             (Relay, _) if request.is_download && relay.is_in_flight => return None,
+            // One copy runs at a time, and the first avoids a relay that may have stopped.
+            (Relay, State::Due)
+                if request.is_download
+                    && self.has_direct_packet
+                    && self.select_carrier(request) == Some(Https)
+                    && (https.state == State::Due || https.is_in_flight) =>
+            {
+                let start_time = https.last_time.max(request.submit_time);
+                return Some(start_time + conditions.get_download_delay());
+            }
             (Https, State::Due) if request.is_download && relay.is_in_flight => {
                 return Some(relay.last_time + conditions.get_download_delay());
             }

@@ -91,3 +91,43 @@ fn status_requests_of_a_waiting_write_do_not_keep_a_download_at_a_distant_relay_
     let (result, duration) = fixture.measure(client.register("bob", PASSWORD, Default::default()));
     assert!(result.is_ok() && duration < TIMEOUT, "{result:?}, {duration:?}");
 }
+
+#[test]
+fn status_requests_of_a_waiting_write_change_their_carrier_after_the_first_reply() {
+    let fixture = Fixture::new(5);
+    // The wait is for the first three, so the reply of the last does not end it.
+    fixture.set_round_trips([10, 10, 10, 50, 50]);
+    report_vanished_document(&fixture);
+    let mut registration = Box::pin(fixture.client.register("bob", PASSWORD, Default::default()));
+    fixture.block_on(select(&mut registration, Box::pin(fixture.sleep(SECOND))).map(drop));
+    fixture.intercept_packets(|network, transmission| {
+        let is_blocked = transmission.carrier == Carrier::Datagram
+            && transmission.destination.operator != OperatorIndex::ALL[4];
+        if is_blocked { drop_packet() } else { network.transmit_packet(transmission) }
+    });
+    let (result, duration) = fixture.measure(registration);
+    assert!(result.is_ok() && duration < 2 * SECOND, "{result:?}, {duration:?}");
+}
+
+/// With retired keys the download is unsealed, and otherwise sealed.
+#[test]
+fn download_does_not_wait_for_a_relay_that_a_direct_carrier_has_overtaken() {
+    for (is_retired, udp) in itertools::iproduct!([true, false], [Udp::Open, Udp::Absent]) {
+        let fixture = Fixture::new(6);
+        let mut config = Simulation::build_client_config(&OperatorIndex::ALL);
+        config.relay = Some(fixture.network.add_relay(RelayBehavior::Paused));
+        let client =
+            Client::new(fixture.get_cluster(), fixture.create_client_driver_with(udp), config);
+        if is_retired {
+            fixture.rotate_keys()
+        } else {
+            publish_update(&fixture)
+        }
+        let (result, duration) =
+            fixture.measure(client.register("bob", PASSWORD, Default::default()));
+        assert!(
+            result.is_ok() && duration < SECOND,
+            "{is_retired}, {udp:?}: {result:?}, {duration:?}"
+        );
+    }
+}
