@@ -34,8 +34,13 @@ One signature per operator and profile index would also have prevented the secon
 ## What stays open
 
 **Two proposals with two holders each, and one operator down.** That operator may hold either one. `apply` has then reported success, and clients may have set passwords under its Argon2 profile. The four
-cannot tell which, so they must wait. Requiring four holders would decide it, but any three operators must suffice for an update. A split of 2, 1 and 1 could be decided, which was not built.
-`known_issue_four_operators_agree_on_one_of_two_simultaneous_proposals` shows the first.
+cannot tell which, so they must wait. Requiring four holders would decide it, but any three operators must suffice for an update.
+`known_issue_four_operators_agree_on_one_of_two_simultaneous_proposals` shows it.
+
+**A split of 2, 1 and 1, and one operator down.** Only the proposal with two holders can have a third, so an attempt let the other two nodes take it. The four then agreed. But a node cannot tell a stopped operator
+from one that it does not reach. In a split of 2, 2 and 1, two nodes that each missed their own partner saw different pluralities and changed sides. One proposal had three holders and then lost one,
+after `apply` could have reported it and clients could have set passwords under it. That is worse than waiting, so the attempt was undone. A safe rule needs ballots, which are new messages and stored state.
+`proposal_that_has_had_three_holders_wins_although_nodes_see_different_peers` failed with the attempt, and `known_issue_four_operators_agree_on_one_of_three_simultaneous_proposals` shows the bug.
 
 **Two new nodes that reach different peers.** Both updates are signed before any node sees either, and one peer that takes an update spreads it. A reservation at three peers was designed, and not built. If it expires,
 a node that reached one peer just before a partition still forks the chain. If it does not, a split of 2 and 2 blocks the operator until its replacement, as the fork does. Only a further

@@ -10,10 +10,7 @@ profile until three operators held it, and only two did.
 
 **Fix.** Such a node takes the profile at once if the same document retires a key that signed it.
 
-**Cost.** If two Argon2 proposals still compete when a signer retires its key, nodes can again hold the losing one for a time, and a password that is set meanwhile does not log in. That needs a
-split that lasts until the retirement, or a malicious signer. Nodes of 0.3.0 still spread the retirement alone until they are upgraded.
-The expected failure `known_issue_password_that_is_set_beside_two_argon2_profiles_and_a_signers_retirement_logs_in` shows it in the simulator: the registration succeeds,
-all nodes agree on the other profile, and the login gets `invalid_credentials`.
+**Cost.** Nodes could again hold the [losing one of two profiles](bug-lead-losing-profile-beside-retirement.md), which is fixed only in part. Nodes of 0.3.0 still spread the retirement alone until they are upgraded.
 
 **Rejected.** Deferring the retirement too would also hide the signers' later keys. After two rotations the node could then connect to no three voters, and would never catch up.
 

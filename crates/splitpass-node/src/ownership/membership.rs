@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use splitpass_protocol::cluster::{Cluster, ClusterDocument, ClusterError, NodeAddress, Reports};
+use splitpass_protocol::cluster::{
+    Cluster, ClusterDocument, ClusterError, NodeAddress, Reports, SignedUpdate,
+};
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::{Store, StoreError, Table, WriteBatch};
-use splitpass_protocol::{OperatorIndex, Partition};
+use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, Partition};
 
 use super::{PeerRequest, PeerResponse, call, introduction};
 use crate::peer::build_variant_error;
@@ -57,6 +59,15 @@ impl Node {
         })
     }
 
+    /// Merges the `document` in a peer's request, unless it needs the poll in [`exchange_cluster`].
+    /// This node's own heartbeats then fetch it.
+    pub(super) fn merge_pushed_document(&self, document: ClusterDocument) -> Result<(), Refusal> {
+        if self.has_undeferrable_profile(&self.get_cluster(), &document) {
+            return Ok(());
+        }
+        self.merge_peer_document(document)
+    }
+
     /// Merges the `document` of a new node of `sender`, unless it forks that operator's chain.
     pub(super) fn merge_offered_document(
         &self,
@@ -90,23 +101,36 @@ impl Node {
     ///
     /// A client writes under a profile that any three operators' nodes list. Only among the owners of
     /// partition 0 does that prove that no competing update will take the profile's index.
-    ///
-    /// The profile stays if `document` also retires a key that signed it. This node would otherwise
-    /// spread the retirement alone, after which the voters refuse the profile.
     fn defer_new_profile(
         &self,
         cluster: &Cluster,
         mut document: ClusterDocument,
     ) -> ClusterDocument {
         if !self.is_assigned(cluster, Partition(0))
-            && let Some(signed) = document.remove_latest_profile()
-            && !cluster.get_document().settings_updates.contains(&signed)
-            && let Ok(report) = cluster.verify_report(document.clone())
-            && signed.signatures.iter().any(|signature| report.has_retired_key(signature))
+            && !self.has_undeferrable_profile(cluster, &document)
         {
-            document.settings_updates.push(signed);
+            document.remove_latest_profile();
         }
         document
+    }
+
+    /// Returns whether this node has no vote, and `document` adds both an Argon2 profile and the
+    /// retirement of a key that signed it.
+    ///
+    /// Deferring the profile would spread the retirement alone, after which the voters refuse the profile.
+    fn has_undeferrable_profile(&self, cluster: &Cluster, document: &ClusterDocument) -> bool {
+        let has_retired_signer = |cluster: &Cluster, signed: &SignedUpdate<_>| {
+            signed.signatures.iter().any(|signature| cluster.has_retired_key(signature))
+        };
+        let mut document = document.clone();
+        !self.is_assigned(cluster, Partition(0))
+            && document.remove_latest_profile().is_some_and(|signed| {
+                !cluster.get_document().settings_updates.contains(&signed)
+                    && !has_retired_signer(cluster, &signed)
+                    && cluster
+                        .verify_report(document)
+                        .is_ok_and(|it| has_retired_signer(&it, &signed))
+            })
     }
 
     fn advance_cluster(
@@ -198,7 +222,15 @@ pub(crate) async fn exchange_cluster(
     else {
         return Err(build_variant_error());
     };
-    node.merge_peer_document((*document).clone())?;
+    let (cluster, mut accepted) = (node.get_cluster(), (*document).clone());
+    // A contested profile may lose its index, and with it each password that is set under it.
+    if node.has_undeferrable_profile(&cluster, &document) {
+        let reports = fetch_reports(node, &cluster).await;
+        if reports.iter().flatten().any(|report| report.has_competing_update(&document)) {
+            accepted.remove_latest_profile();
+        }
+    }
+    node.merge_peer_document(accepted)?;
     let cluster = node.get_cluster();
     if cluster.lacks_quorum_updates(&document) || cluster.has_competing_update(&document) {
         follow_majority(node).await?;
@@ -218,24 +250,27 @@ fn ignore_refused_updates(
 
 /// Takes the settings updates and replacements that three operators hold, although this node has
 /// seen a signer's retirement first or holds a competing one.
-///
-/// The owner of partition 0 answers for each operator, so that all nodes count the same five votes.
 async fn follow_majority(node: &Node) -> Result<(), Refusal> {
     let Some(_poll_guard) = node.ownership.membership.poll_lock.try_lock() else { return Ok(()) };
-    let cluster = &node.get_cluster();
-    let fetch_report = |operator| async move {
-        let address = cluster.get_owner(operator, Partition(0));
-        if (operator, address.id) == (node.operator, node.id) {
-            return Some(Cluster::clone(cluster));
-        }
-        let document = node.fetch_peer_document(operator, address, EXCHANGE_TIMEOUT).await.ok()?;
-        cluster.verify_report(*document).ok()
-    };
-    let reports = join_all(OperatorIndex::ALL.map(fetch_report)).await;
-    let reports = Reports(std::array::from_fn(|offset| reports[offset].as_ref()));
+    let reports = fetch_reports(node, &node.get_cluster()).await;
+    let reports = Reports(reports.each_ref().map(Option::as_ref));
     node.advance_cluster(|cluster| {
         let has_vote = node.is_assigned(cluster, Partition(0));
         let resolve_tie = || cluster.resolve_settings_tie(&reports).filter(|_| has_vote);
         Ok(cluster.merge_reports(&reports).or_else(resolve_tie))
     })
+}
+
+/// The owner of partition 0 answers for each operator, so that all nodes count the same five votes.
+async fn fetch_reports(node: &Node, cluster: &Cluster) -> [Option<Cluster>; OPERATOR_COUNT] {
+    let fetch_report = |operator| async move {
+        let address = cluster.get_owner(operator, Partition(0));
+        if (operator, address.id) == (node.operator, node.id) {
+            return Some(cluster.clone());
+        }
+        let document = node.fetch_peer_document(operator, address, EXCHANGE_TIMEOUT).await.ok()?;
+        cluster.verify_report(*document).ok()
+    };
+    let mut reports = join_all(OperatorIndex::ALL.map(fetch_report)).await;
+    std::array::from_fn(|offset| reports[offset].take())
 }

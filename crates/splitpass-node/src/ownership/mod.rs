@@ -58,7 +58,7 @@ pub(crate) fn handle_peer_request(
 ) -> Result<PeerResponse, Refusal> {
     match request {
         PeerRequest::ExchangeCluster(document) => {
-            node.merge_peer_document(*document)?;
+            node.merge_pushed_document(*document)?;
             Ok(build_cluster_response(node))
         }
         PeerRequest::GetCluster => Ok(build_cluster_response(node)),

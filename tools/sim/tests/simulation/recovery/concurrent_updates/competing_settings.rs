@@ -40,6 +40,29 @@ fn count_holders(simulation: &Simulation, cluster: &Cluster) -> usize {
         .count()
 }
 
+/// Returns the settings of `branch` with the operators' chains of `source`.
+fn add_operator_updates(branch: &Cluster, source: &Cluster) -> Cluster {
+    let mut document = branch.get_document().clone();
+    document.operator_updates = source.get_document().operator_updates.clone();
+    branch.verify_report(document).unwrap()
+}
+
+fn find_username_of_second_node(cluster: &Cluster) -> String {
+    let get_owner_id = |username: &String| {
+        let account = splitpass_client_core::Username::parse(username).unwrap();
+        let partition = cluster.get_partition(&account.derive_account(cluster.get_id()));
+        cluster.get_owner(get_operator(1), partition).id
+    };
+    let mut usernames = (0..).map(|index| format!("user-{index}"));
+    usernames.find(|it| get_owner_id(it) == NodeId(2)).unwrap()
+}
+
+fn log_in_account(simulation: &Simulation, username: &str) -> &'static str {
+    let (client, request) = (simulation.create_client(), SessionRequest::default());
+    let login = client.login(username, OLD_PASSWORD, &request, Default::default());
+    get_code(simulation.block_on(login))
+}
+
 #[test]
 fn node_with_an_abandoned_argon2_profile_follows_two_other_updates() {
     for is_restarted in [false, true] {
@@ -85,20 +108,10 @@ fn log_in_after_competing_argon2_profiles(has_retirement: bool) -> &'static str 
         false => [losing, winning.clone()],
         true => {
             let [.., retired] = simulation.prepare_rotation(get_operator(3));
-            [&losing, &winning].map(|branch| {
-                let mut document = branch.get_document().clone();
-                document.operator_updates = retired.get_document().operator_updates.clone();
-                cluster.verify_report(document).unwrap()
-            })
+            [&losing, &winning].map(|branch| add_operator_updates(branch, &retired))
         }
     };
-    let get_owner_id = |username: &String| {
-        let account = splitpass_client_core::Username::parse(username).unwrap();
-        let partition = cluster.get_partition(&account.derive_account(cluster.get_id()));
-        cluster.get_owner(get_operator(1), partition).id
-    };
-    let mut usernames = (0..).map(|index| format!("user-{index}"));
-    let username = usernames.find(|it| get_owner_id(it) == NodeId(2)).unwrap();
+    let username = find_username_of_second_node(&cluster);
 
     // The owners of partition 0 decide, and the account's nodes have yet to hear of that.
     drop_peer_requests(&simulation, |sender, receiver, _| sender.id != receiver.id);
@@ -110,9 +123,7 @@ fn log_in_after_competing_argon2_profiles(has_retirement: bool) -> &'static str 
     simulation.network.clear_interceptor();
     simulation.advance_time(15 * SECOND);
     assert_eq!(count_holders(&simulation, &agreed), 10);
-    let (client, request) = (simulation.create_client(), SessionRequest::default());
-    let login = client.login(&username, OLD_PASSWORD, &request, Default::default());
-    get_code(simulation.block_on(login))
+    log_in_account(&simulation, &username)
 }
 
 #[test]
@@ -126,6 +137,35 @@ fn known_issue_password_that_is_set_beside_two_argon2_profiles_and_a_signers_ret
     let code = log_in_after_competing_argon2_profiles(true);
     assert_ne!(code, "invalid_credentials", "the password was set under the losing profile");
     assert_eq!(code, "ok");
+}
+
+/// The third holder of the winning profile is cut off, so the split outlasts the retirement.
+#[test]
+fn password_that_is_set_after_a_signers_retirement_during_a_split_of_argon2_profiles_logs_in() {
+    for seed in 0..4 {
+        let config = SimulationConfig { node_counts: [2; 5], ..Default::default() };
+        let simulation = Simulation::with_config(seed, config);
+        let [losing, winning] = [2, 3].map(|it| sign_argon2_profile(&simulation, it));
+        simulation.partition(&[get_name(5), NodeName::new(5, 2)]);
+        for (operator, branch) in (1..).zip([&losing, &losing, &winning, &winning, &winning]) {
+            give_cluster(&simulation, get_name(operator), branch);
+        }
+        simulation.advance_time(5 * SECOND);
+        let [.., retired] = simulation.prepare_rotation(get_operator(1));
+        give_cluster(&simulation, get_name(1), &retired);
+        simulation.advance_time(15 * SECOND);
+        for name in (1..=4).map(|operator| NodeName::new(operator, 2)) {
+            let cluster = simulation.get_node(name).get_cluster();
+            assert_eq!(cluster.get_operator(get_operator(1)).get_oldest_active_epoch(), 1);
+        }
+
+        let username = find_username_of_second_node(&retired);
+        simulation.block_on(register_account(&simulation, &username));
+        simulation.network.heal();
+        simulation.advance_time(30 * SECOND);
+        assert_eq!(count_holders(&simulation, &add_operator_updates(&winning, &retired)), 10);
+        assert_eq!(log_in_account(&simulation, &username), "ok", "seed {seed}");
+    }
 }
 
 /// Operators 1 to 3 have missed both, and first hear of them from nodes that have no vote.
@@ -160,6 +200,50 @@ fn known_issue_four_operators_agree_on_one_of_two_simultaneous_proposals() {
         have_four_operators_one_cluster(&simulation),
         "two proposals split the nodes while one operator is down"
     );
+}
+
+#[test]
+#[should_panic(expected = "three proposals split the nodes while one operator is down")]
+fn known_issue_four_operators_agree_on_one_of_three_simultaneous_proposals() {
+    let simulation = Simulation::new(6);
+    simulation.crash(get_name(5));
+    let branches = [2, 3, 4].map(|iterations| sign_argon2_profile(&simulation, iterations));
+    for (operator, index) in (1..).zip([0, 0, 1, 2]) {
+        give_cluster(&simulation, get_name(operator), &branches[index]);
+    }
+    simulation.advance_time(MINUTE);
+    assert!(
+        have_four_operators_one_cluster(&simulation),
+        "three proposals split the nodes while one operator is down"
+    );
+}
+
+/// Only operators 1 and 3 can ask. Each misses one peer, and sees a split of 2, 1 and 1 with another plurality.
+#[test]
+fn proposal_that_has_had_three_holders_wins_although_nodes_see_different_peers() {
+    for seed in 0..12 {
+        let simulation = Simulation::new(seed);
+        let is_connected = |pair| matches!(pair, (1, 3..=5) | (3, 1 | 2 | 5));
+        drop_peer_requests(&simulation, move |sender, receiver, _| {
+            !is_connected((sender.operator.get(), receiver.operator.get()))
+        });
+        let mut branches = [2, 3, 4].map(|it| sign_argon2_profile(&simulation, it));
+        branches.rotate_left(seed as usize % 3);
+        for (operator, index) in (1..).zip([0, 0, 1, 1, 2]) {
+            give_cluster(&simulation, get_name(operator), &branches[index]);
+        }
+        let mut majority_index = None;
+        for step in 0..20_000 {
+            if step == 10_000 {
+                simulation.network.clear_interceptor();
+            }
+            simulation.advance_time(SECOND / 1000);
+            let index = branches.iter().position(|it| count_holders(&simulation, it) >= 3);
+            assert!(majority_index.is_none_or(|it| index == Some(it)), "seed {seed}");
+            majority_index = index;
+        }
+        assert_eq!(count_holders(&simulation, &branches[majority_index.unwrap()]), 5);
+    }
 }
 
 #[test]
