@@ -16,5 +16,5 @@ Once the nodes have the retirement, `rotate retire` looks for a recorded proposa
 or from a lost directory, or if two signers retire at once. If the nodes that hold the proposal were unreachable, it repeats `rotate retire`.
 
 **Tests.** `replacement_under_a_key_that_was_just_retired_is_refused` and `retirement_completes_a_proposal_that_its_operator_has_signed_and_no_other` failed
-with the first fix. They replace its two tests, which required the 60 s. The process test repeats `rotate retire`, so only the reproduction
-races a first `retire` against `apply`. The reproduction does not show the bug.
+with the first fix. They replace its two tests, which required the 60 s. That process test repeats `rotate retire`.
+`first_retirement_completes_a_proposal_that_two_operators_take_while_it_runs`, which was added after the fix, runs it once. The reproduction does not show the bug.

@@ -64,9 +64,14 @@ pub(super) async fn apply_proposal(
             super::check_replacement(&session.directory, &proposal, &arguments.share_loss).await?;
         }
     }
-    match session.propagate_update(&cluster).await {
+    match session.propagate_proposal(&cluster).await {
         Err(error) if has_new_profile && error.is::<Unavailable>() => {
             return Err(error.context(describe_owners()));
+        }
+        Err(error) if error.is::<Unavailable>() => {
+            return Err(error.context(
+                "a proposal is final once the node that owns partition 0 at three operators has it",
+            ));
         }
         result => result?,
     }

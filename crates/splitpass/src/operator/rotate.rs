@@ -203,7 +203,7 @@ async fn complete_proposals(session: &mut AdminSession) -> Result<()> {
                     continue;
                 }
             };
-            session.propagate_update(&cluster).await?;
+            session.propagate_proposal(&cluster).await?;
             session.directory.merge_document(cluster.get_document())?;
             println!("Signed a proposal again that was applied during the retirement.");
         }

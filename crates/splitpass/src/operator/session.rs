@@ -17,7 +17,7 @@ use splitpass_server::{
 use splitpass_setup::OperatorDirectory;
 
 use crate::probe::{
-    DocumentSource, SAMPLED_NODE_COUNT, Unavailable, View, list_targets, merge_views,
+    DocumentSource, SAMPLED_NODE_COUNT, Target, Unavailable, View, list_targets, merge_views,
     select_reports,
 };
 
@@ -220,13 +220,27 @@ impl AdminSession {
 
     /// Calls [`Self::propagate_update`] with the operator's `cluster.json`.
     pub(super) async fn propagate_cluster(&self) -> Result<()> {
-        self.propagate_update(self.directory.get_cluster()).await
+        self.propagate_update(self.directory.get_cluster(), |_| true).await
+    }
+
+    /// Calls [`Self::propagate_update`] with a `cluster` that adds a proposal.
+    ///
+    /// Only the owners of partition 0 count, because a competing proposal wins if three of those hold it.
+    pub(super) async fn propagate_proposal(&self, cluster: &Cluster) -> Result<()> {
+        let has_vote =
+            |(operator, node): Target<'_>| node.id == cluster.get_owner(operator, Partition(0)).id;
+        self.propagate_update(cluster, has_vote).await
     }
 
     /// Publishes `cluster`, and waits until every reachable node of every operator has it.
     ///
     /// After [`PROPAGATION_TIMEOUT`] three operators suffice, so that two cannot block the rest.
-    pub(super) async fn propagate_update(&self, cluster: &Cluster) -> Result<()> {
+    /// Each of the three needs an answer from a node for which `is_counted` holds.
+    async fn propagate_update(
+        &self,
+        cluster: &Cluster,
+        is_counted: impl Fn(Target<'_>) -> bool,
+    ) -> Result<()> {
         self.publish_update(cluster).await?;
         let start = Instant::now();
         let mut targets = list_targets(cluster, usize::MAX);
@@ -239,7 +253,7 @@ impl AdminSession {
             {
                 match document {
                     Ok(document) if cluster.is_contained_in(&document) => {
-                        updated_operators.push(target.0)
+                        updated_operators.extend(is_counted(target).then_some(target.0))
                     }
                     Ok(document) => {
                         lagging_targets.push(target);

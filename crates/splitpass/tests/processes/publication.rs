@@ -1,11 +1,16 @@
 //! Updates of `cluster.json` that fail to be published, or that compete with another one.
 
+use std::io::{Read, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::process::Command;
 
 use splitpass_setup::Proposal;
 use splitpass_setup::files::{read_cluster, write_cluster};
-use splitpass_testkit::{CommandOutput, TestCluster, build_command, run_command, wait_until};
+use splitpass_testkit::{
+    ClusterOptions, CommandOutput, TestCluster, build_command, run_command, wait_until,
+};
 
 use crate::operations::{administer, fetch_node_status};
 
@@ -115,6 +120,27 @@ fn of_two_simultaneous_applies_exactly_one_succeeds() {
 }
 
 #[test]
+fn apply_fails_while_unreachable_owners_of_partition_0_may_hold_another_proposal() {
+    let options = ClusterOptions { node_counts: [2; 5], ..Default::default() };
+    let cluster = TestCluster::start_with(options);
+    let [losing_path, winning_path] = ["11", "12"].map(|length| {
+        sign_proposal(&cluster, length, &["propose-settings", "--min-password-length", length])
+    });
+    for operator in 3..=5 {
+        cluster.kill_node(operator, 1);
+        store_proposal(&winning_path, &cluster.read_config(operator, 1).files.cluster);
+    }
+    let output = cluster.run_operator(1, &["apply", &losing_path]);
+
+    (3..=5).for_each(|operator| cluster.start_node(operator, 1));
+    wait_until("the directory has the other proposal", || {
+        cluster.run_operator(1, &["status"]);
+        cluster.open_operator(1).get_cluster().get_settings().min_password_length == 12
+    });
+    output.assert_error("owns partition 0 at three operators");
+}
+
+#[test]
 fn a_replacement_that_no_node_holds_is_checked_for_missing_shares() {
     let cluster = TestCluster::start();
     let path = sign_replacement(&cluster);
@@ -207,6 +233,50 @@ fn retire_beside_proposal(cluster: &TestCluster, proposal_path: &str) {
         store_proposal(proposal_path, &cluster.read_config(operator, 1).files.cluster);
     }
     cluster.start_operators(&[1, 2]);
+}
+
+/// Returns a reader, and a writer whose next write blocks until that reads.
+fn create_full_stream() -> (UnixStream, OwnedFd) {
+    let (reader, mut writer) = UnixStream::pair().unwrap();
+    writer.set_nonblocking(true).unwrap();
+    while writer.write(b"\n").is_ok() {}
+    writer.set_nonblocking(false).unwrap();
+    (reader, writer.into())
+}
+
+#[test]
+fn first_retirement_completes_a_proposal_that_two_operators_take_while_it_runs() {
+    for is_replacement in [false, true] {
+        let cluster = TestCluster::start();
+        let (path, final_revision) = match is_replacement {
+            true => (sign_replacement(&cluster), 10_003),
+            false => (sign_argon2_profile(&cluster, "64,2,1"), 4),
+        };
+        for step in ["prepare", "activate"] {
+            administer(&cluster, 3, &["rotate", step]);
+        }
+        for operator in [1, 2] {
+            cluster.kill_operator(operator);
+            store_proposal(&path, &cluster.read_config(operator, 1).files.cluster);
+        }
+        // The command blocks at its first output, which precedes its search for proposals.
+        let (mut reader, writer) = create_full_stream();
+        let arguments = ["rotate", "retire", "--immediately"];
+        let mut child =
+            cluster.build_operator_command(3, &arguments).stdout(writer).spawn().unwrap();
+        let get_revision =
+            |operator| fetch_node_status(&cluster, operator)["cluster_revision"].clone();
+        wait_until("the others have the retirement", || [4, 5].map(get_revision) == [3, 3]);
+        cluster.start_operators(&[1, 2]);
+        wait_until("the holders have it", || [1, 2].map(get_revision) == [final_revision; 2]);
+        assert_eq!(get_revision(4), 3);
+
+        let mut output = String::new();
+        reader.read_to_string(&mut output).unwrap();
+        assert!(child.wait().unwrap().success());
+        assert!(output.contains("Signed a proposal again"), "{}", output.trim());
+        assert_eq!([1, 2, 3, 4].map(get_revision), [final_revision; 4]);
+    }
 }
 
 #[test]
