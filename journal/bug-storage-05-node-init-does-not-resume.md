@@ -11,6 +11,6 @@ begins again. After a completed one that no node has opened, it succeeds without
 
 **Cost.** None.
 
-**Tests.** `init_resumes_after_a_crash_at_any_sync` failed before. Neither script shows the bug.
+**Tests.** `init_resumes_after_a_crash_at_any_sync` failed before. It now starts a new cluster with the store of each crash, and not only with the last. Neither script shows the bug.
 
 **Wrong guess.** The first version also accepted a lost directory whose guard file had never been opened. An existing test refused that.

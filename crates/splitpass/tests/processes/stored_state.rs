@@ -204,27 +204,30 @@ fn init_resumes_after_a_crash_at_any_sync() {
         }
         int fdatasync(int descriptor) { return fsync(descriptor); }
     "#;
-    let cluster = TestCluster::create(Default::default());
-    let (library, files) = (compile_library(&cluster, SOURCE), cluster.read_config(1, 1).files);
+    let library_cluster = TestCluster::create(Default::default());
+    let library = compile_library(&library_cluster, SOURCE);
     for sync_number in 1.. {
+        let cluster = TestCluster::create(Default::default());
+        let files = cluster.read_config(1, 1).files;
         cluster.wipe_node(1, 1);
         fs::remove_file(&files.high_water_mark).unwrap();
         let mut command = cluster.build_node_command(1, 1, &["init"]);
         command.env("LD_PRELOAD", &library).env("FATAL_SYNC", sync_number.to_string());
         let is_killed = run_command(&mut command, "").code.is_none();
         cluster.run_node_command(1, 1, &["init"]).assert_success();
+
+        // Without operator 5, the others start only if this store declares a new cluster. The node
+        // itself may then take its empty partitions over from them.
+        cluster.start_operators(&[1, 2, 3, 4]);
+        cluster.stop_node(1, 1);
+        let audit_text = fs::read_to_string(&files.audit_log).unwrap();
+        assert!(audit_text.contains(r#""origin":"Intact""#), "sync {sync_number}: {audit_text}");
+        cluster.run_node_command(1, 1, &["init"]).assert_error("has run before");
         if !is_killed {
             assert!(sync_number > 10, "only {sync_number} syncs");
             break;
         }
     }
-    // Without operator 5, the others start only if this store declares a new cluster. The node itself
-    // may then take its empty partitions over from them.
-    cluster.start_operators(&[1, 2, 3, 4]);
-    cluster.stop_node(1, 1);
-    let audit_text = fs::read_to_string(&files.audit_log).unwrap();
-    assert!(audit_text.contains(r#""origin":"Intact""#), "{audit_text}");
-    cluster.run_node_command(1, 1, &["init"]).assert_error("has run before");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod delays;
 mod downloads;
+mod forward_secrecy;
 mod hints;
 mod relays;
 mod replays;
