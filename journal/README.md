@@ -4,7 +4,7 @@ A file whose name starts with `bug-` records one bug: who found it, how it showe
 other file records a design decision, with the options that were tried. Files describe the code of their time.
 
 A bug's id is the start of its file's name, so `storage/02` and `storage-02` are `bug-storage-02-*.md`, and `KB7` is `bug-kb07-*.md`. The first
-part names the area in which it was found. `KB` bugs were known at commit 339ba26, and `NS` bugs were seen there without a reproduction. These ids share
+part names the area in which it was found. `KB` bugs were known at commit 339ba26, and `NS` bugs were seen there without a reproduction. `seed` bugs are named after the simulator's seed that showed them. These ids share
 another's file:
 
 | Ids | File |
@@ -25,6 +25,20 @@ another's file:
 | core3-05 | [bug-operator3-04-changes-drop-approval.md](bug-operator3-04-changes-drop-approval.md) |
 | operator3-05 | [bug-operator3-06-deferred-profile-is-lost.md](bug-operator3-06-deferred-profile-is-lost.md) |
 | core-05, operator-07 | [bug-kb17-operators-without-a-new-key.md](bug-kb17-operators-without-a-new-key.md) |
+| operator2-03 | [bug-kb04-three-lost-disks-without-old-keys.md](bug-kb04-three-lost-disks-without-old-keys.md) |
+| operator2-02 | [bug-operator-09-backup-into-private-directory.md](bug-operator-09-backup-into-private-directory.md) |
+| clients2-03 | [bug-clients-19-lookups-starve-the-application.md](bug-clients-19-lookups-starve-the-application.md) |
+| clients2-04 | [bug-clients-22-concurrent-downloads.md](bug-clients-22-concurrent-downloads.md) |
+| clients2-06 | [bug-clients2-01-verification-outlasts-its-lease.md](bug-clients2-01-verification-outlasts-its-lease.md) |
+| clients2-07, clients3-02 | [bug-provider-20-refused-sender-loses-mail.md](bug-provider-20-refused-sender-loses-mail.md) |
+| clients2-08 | [bug-clients-20-silent-pooled-connections.md](bug-clients-20-silent-pooled-connections.md) |
+| clients2-09 | [bug-clients-21-small-stack.md](bug-clients-21-small-stack.md) |
+| clients3-01, writefix3-03 | [bug-clients-24-service-lookups.md](bug-clients-24-service-lookups.md) |
+| clients3-03, clients3-04, writefix3-04 | [bug-provider-21-imported-ban.md](bug-provider-21-imported-ban.md) |
+| nodefix2-01 | [bug-core-06-future-write-time.md](bug-core-06-future-write-time.md) |
+| nodefix2-02 | [bug-review-03-cap-rounded-up.md](bug-review-03-cap-rounded-up.md) |
+| nodefix2-03 | [bug-kb28-import-limits.md](bug-kb28-import-limits.md) |
+| nodefix2-05 | [bug-core-02-clock-skew-blocks-writes.md](bug-core-02-clock-skew-blocks-writes.md) |
 | core-03 | [bug-kb21-approvals-and-cap.md](bug-kb21-approvals-and-cap.md) |
 | nodefix-01 | [bug-keys-01-stale-application-key.md](bug-keys-01-stale-application-key.md) |
 | backup/14 | [bug-keys-02-rebuild-after-rotations.md](bug-keys-02-rebuild-after-rotations.md) |

@@ -267,7 +267,7 @@ store's scrub, the recovery code's backup, the lease, the takeover's window and 
 | 37 | A listed relay | It could name the address of a back end or a provider, which no limit applies to. | Read | Fixed in `c9cbee5` |
 | 38 | Anyone on the path | Control characters from an HTTP response reached the application's callback. | Read | Fixed in `b322a80` |
 | 39 | Anyone on the path | Native clients do not verify an `https://` proxy either, so its credentials leak. | Read | **Open**, and stated in the transport's limits |
-| 40 | Nobody | Where changes require a ticket, no legacy account could be deleted, and the npm package reported success. | The refusal, in a test | Fixed: the option `registrarKey`. `check-legacy --delete` still fails there, with the reason. |
+| 40 | Nobody | Where changes require a ticket, no legacy account could be deleted, and the npm package reported success. | The refusal, in a test | Fixed: the option `registrarKey`, and `--registrar-key` for `check-legacy --delete`. |
 | 41 | The history checker | A reset with a wrong code excused a refused change. | Test | Fixed: `only_a_recent_reset_excuses_a_refused_change` |
 | 42 | A grant's holder | A grant has no issue time, so it registers the name again after a deletion or an erasure. | Read | Fixed: a grant is a `register` ticket. Test: `closed_sign_up_needs_an_unused_grant_` |
 | 43 | One operator | It can issue priority tokens for any number of accounts. A token outlasts a change of password. | Read | **Open**, and in the threat model: see [open-findings.md](open-findings.md) |

@@ -50,7 +50,11 @@ fn a_running_cluster_of_version_1_follows_the_upgrade_steps() {
     let old_document = fs::read(cluster.get_directory().get_cluster_path()).unwrap();
 
     // Steps 2 and 3.
-    [4, 5, 3].into_iter().for_each(upgrade_node);
+    for operator in [4, 5] {
+        upgrade_node(operator);
+        cluster.wait_until_ready(operator, 1);
+    }
+    upgrade_node(3);
     cluster.start_operators(&[3, 4, 5]);
     for operator in [3, 4, 5] {
         cluster.run_operator(operator, &["upgrade"]).assert_success();
