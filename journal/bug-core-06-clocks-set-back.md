@@ -14,10 +14,32 @@ release, or has been rebuilt or added since. Clocks that were fast for longer th
 
 **Tests.** `clocks_that_step_back_revive_no_voided_ticket` and `clocks_that_are_set_back_during_an_outage_revive_no_voided_ticket` failed before the fix.
 
-**What has no fix.** Let all five clocks be slow while the provider issues a ticket. Three are corrected, a write voids the ticket, and the three become slow again. The operators
-have then seen exactly what they see with three fast clocks, and the ticket has the same bytes as a new one, so whatever accepts the one accepts the other. The ticket precedes the write
-by less than the difference between the provider's clock and the operators'. 339ba26 orders them no better: with its programs, a ticket survived a change that followed it by 53 s, under five clocks
-that were 70 s slow. `known_issue_write_voids_a_ticket_that_was_issued_while_all_clocks_were_slow` is expected to fail.
+## Clocks that are slow twice
 
-The same likeness is why such an account's tickets need all five operators, and a node that saw the step. Without the first, three wrong clocks would suffice for the case above. Without the
-second, a node cannot tell the case from clocks that were set back, and it takes no peer's word for that. Both have expected failures in `tickets::write_times`.
+Let all five clocks be slow while the provider issues a ticket. They are corrected, a write voids the ticket, and they become slow again. The correction looked like a step to fast clocks, so the ticket
+worked. 339ba26 refuses it.
+
+**Fix, where the nodes saw the clocks become slow.** A step back that repeats over 15 s of a range undoes no step forward. The node then counts the next 30 days as shown, in the same row
+(`TimeRanges::record_possible_lag`). `write_voids_a_ticket_that_was_issued_after_the_clocks_stepped_back` failed before that.
+
+**Cost.** In those 30 days a write under fast clocks voids the account's tickets until its own time, as in 339ba26. The correction of clocks that were fast for longer than their lead is such a step too.
+
+**What has no fix.** The clocks can become slow unseen: by drift, before a store's first start, or in an outage that is longer than their lag. Compare two histories, in which three clocks step:
+
+| | Clocks slow by D, unseen | Clocks correct |
+|---|---|---|
+| Before | The provider issues the ticket, dated T | |
+| Step forward by D, over T | They are correct | They are fast |
+| A write | It must void the ticket | It must void no later ticket |
+| Step back by D | They are slow | They are correct |
+| The clocks show T | The ticket must fail | The provider issues the ticket, dated T. It must work. |
+
+Every operator reads the same clock values and receives the same bytes in both, because a ticket names no version of the account. So any rule gives both the same answer. Only a ticket that names
+the version would tell them apart, and that is a new format, for which the provider must ask the operators first.
+
+339ba26's rule, which refuses both, was tried again. `known_issue_write_voids_a_ticket_that_was_issued_while_all_clocks_were_slow` then met its promise, and the three tests in which a ticket follows
+fast clocks failed. That was not kept. The right column takes three wrong clocks once, and blocks every erasure and reset by ticket for as long as they were ahead. The left takes all five, and 339ba26 is no
+safer under those: with its programs, a ticket survived a change that followed it by 53 s, under five clocks that simply stayed 70 s slow.
+
+The same likeness is why such an account's tickets need all five operators, and a node that saw the step. Without the first, three wrong clocks would suffice for the left column. Without the
+second, a node cannot tell fast clocks from clocks that were set back. Both have expected failures in `tickets::write_times`.

@@ -354,7 +354,9 @@ impl Clock {
         };
         if has_stepped {
             let unstored = elapsed.map_or(convert_duration(CLOCK_STORE_INTERVAL), |_| 0);
-            history.ranges.record_step(expected_time + unstored, time);
+            let old_time = expected_time + unstored;
+            history.ranges.record_step(old_time, time);
+            history.ranges.record_possible_lag(old_time, time, convert_duration(self.tolerance));
         }
         has_stepped
     }

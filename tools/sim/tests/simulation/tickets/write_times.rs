@@ -181,11 +181,27 @@ fn clocks_that_are_set_back_during_an_outage_revive_no_voided_ticket() {
     }
 }
 
+/// Makes `operator_count` clocks 400 s slow during an outage of all nodes that lasts for `downtime`.
+fn set_clocks_back_during_outage(fixture: &Fixture, operator_count: u8, downtime: Duration) {
+    fixture.list_nodes().into_iter().for_each(|name| fixture.crash(name));
+    fixture.advance_time(downtime);
+    (1..=operator_count).for_each(|it| fixture.get_clock(get_name(it)).set_wall_offset(-400_000));
+    fixture.list_nodes().into_iter().for_each(|name| fixture.start(name));
+    fixture.advance_time(10 * SECOND);
+}
+
 /// Presents a ticket that is issued while `operator_count` clocks are slow, and voided while they are
-/// correct. To the operators, those clocks were fast during the write.
-fn present_ticket_of_a_skipped_time(operator_count: u8) -> Result<WriteReceipt, ClientError> {
+/// correct. They become slow under running nodes, or during `downtime`. If that exceeds 400 s, no node
+/// sees a step back, so to the operators those clocks were fast during the write.
+fn present_ticket_of_a_skipped_time(
+    operator_count: u8,
+    downtime: Option<Duration>,
+) -> Result<WriteReceipt, ClientError> {
     let fixture = Fixture::new(10);
-    set_wall_offsets(&fixture, operator_count, -400_000);
+    match downtime {
+        Some(downtime) => set_clocks_back_during_outage(&fixture, operator_count, downtime),
+        None => set_wall_offsets(&fixture, operator_count, -400_000),
+    }
     fixture.advance_time(200 * SECOND);
     let issue_time = fixture.get_time() + 400 * SECOND;
     let ticket = fixture.issue_ticket_at(USERNAME, Action::Reset, issue_time);
@@ -199,8 +215,25 @@ fn present_ticket_of_a_skipped_time(operator_count: u8) -> Result<WriteReceipt, 
 
 #[test]
 fn one_correct_clock_keeps_a_ticket_void_whose_time_the_others_skipped() {
-    let result = present_ticket_of_a_skipped_time(4);
+    let result = present_ticket_of_a_skipped_time(4, Some(500 * SECOND));
     assert!(matches!(result, Err(ClientError::Unavailable(_))), "{result:?}");
+}
+
+#[test]
+fn write_voids_a_ticket_that_was_issued_after_the_clocks_stepped_back() {
+    for (operator_count, downtime) in itertools::iproduct!([5, 4, 3], [None, Some(60 * SECOND)]) {
+        let result = present_ticket_of_a_skipped_time(operator_count, downtime);
+        assert_eq!(result, Err(SUPERSEDED), "{operator_count}, {downtime:?}");
+    }
+}
+
+#[test]
+fn second_write_under_fast_clocks_voids_no_later_ticket() {
+    let fixture = write_under_fast_clocks();
+    set_wall_offsets(&fixture, 3, 2 * DAY_MS);
+    fixture.change_password(None).unwrap();
+    set_wall_offsets(&fixture, 3, 0);
+    fixture.write_with_new_ticket(Action::Reset).unwrap();
 }
 
 /// The issuer's clock was fast too, so the ticket is later than the true time of its own write.
@@ -234,7 +267,7 @@ fn ticket_that_was_used_under_fast_clocks_stays_used() {
 #[test]
 #[should_panic(expected = "a ticket that five slow clocks date after the write works")]
 fn known_issue_write_voids_a_ticket_that_was_issued_while_all_clocks_were_slow() {
-    let result = present_ticket_of_a_skipped_time(5);
+    let result = present_ticket_of_a_skipped_time(5, Some(500 * SECOND));
     assert!(result.is_err(), "a ticket that five slow clocks date after the write works");
 }
 
@@ -262,13 +295,29 @@ fn known_issue_ticket_after_a_write_under_fast_clocks_works_beside_a_stopped_ope
 #[should_panic(expected = "rebuilt nodes void a later ticket")]
 fn known_issue_ticket_after_a_write_under_fast_clocks_works_after_three_rebuilds() {
     let fixture = write_under_fast_clocks();
+    rebuild_three_nodes(&fixture);
+    fixture.advance_time(10 * SECOND);
+    let result = fixture.write_with_new_ticket(Action::Reset);
+    assert_ne!(result, Err(SUPERSEDED), "rebuilt nodes void a later ticket");
+    result.unwrap();
+}
+
+#[test]
+fn clocks_that_step_back_before_three_rebuilds_revive_no_voided_ticket() {
+    let fixture = Fixture::new(12);
+    let ticket = fixture.issue_ticket(Action::Reset);
+    fixture.advance_time(200 * SECOND);
+    fixture.change_password(None).unwrap();
+    set_wall_offsets(&fixture, 5, -400_000);
+    rebuild_three_nodes(&fixture);
+    fixture.advance_time(220 * SECOND);
+    assert_eq!(fixture.write(Action::Reset, &ticket), Err(SUPERSEDED));
+}
+
+fn rebuild_three_nodes(fixture: &Fixture) {
     for name in [1, 2, 3].map(get_name) {
         fixture.wipe(name);
         fixture.start(name);
         fixture.block_on(fixture.wait_until_ready());
     }
-    fixture.advance_time(10 * SECOND);
-    let result = fixture.write_with_new_ticket(Action::Reset);
-    assert_ne!(result, Err(SUPERSEDED), "rebuilt nodes void a later ticket");
-    result.unwrap();
 }
