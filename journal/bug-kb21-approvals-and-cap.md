@@ -35,7 +35,23 @@ meanwhile stays. Copies are compared without their dates.
 
 **Tests.** `approval_survives_a_rebuild_beside_a_stopped_operator_...`, `approval_survives_the_rebuilds_of_all_operators_in_turn` and `approval_reaches_an_operator_that_missed_it` failed before the fix.
 
-**Still open.** An approval is lost if one peer lacks it when its disk is lost. Three peers would suffice only if a withdrawal needed all four: two of the three
+## After a restart
+
+A node forgot in a restart which partitions still lacked their copies, so the approval was lost. It also forgot that a new approval there [replaces one](bug-core3-01-replaced-approval-returns.md),
+and reported success without three peers.
+
+**Fix.** After each start, a node asks for the copies in every partition that it has taken over. The rules of a takeover apply: all four peers must agree, a stored approval or withdrawal stays, and no write may have
+ended the approval. The node stops asking as soon as the reachable peers agree on none that it lacks.
+
+**Cost.** Four requests for each such partition and start. Until they are answered, normally at once and otherwise in a pass every 30 s, a first approval needs three peers as a withdrawal does.
+
+**Tests.** `approval_survives_a_restart_of_a_rebuilt_node_that_has_yet_to_fetch_it` and `replacement_of_an_unfetched_approval_needs_three_peers_after_a_restart` failed before the fix.
+`restart_restores_no_withdrawn_or_replaced_approval` and `restart_restores_no_used_approval` guard the other direction.
+
+**The first version had a race**, which the first of those guards found. `approve-reset` looked for unfetched copies only after it had stored its row, which let a pass end the fetch in between. It now looks under the same lock.
+
+## Still open
+
+An approval is lost if one peer lacks it when its disk is lost. Three peers would suffice only if a withdrawal needed all four: two of the three
 may be liars that hide it, and a revived approval is worse than a lost one. Signatures do not help, because a liar can withhold the later one. The expected failure is
-`known_issue_approval_survives_a_rebuild_before_it_has_reached_all_peers`. A node also forgets, in a restart, which partitions still lack their copies. Storing that was not tried.
-Its expected failure is `known_issue_approval_survives_a_restart_of_a_rebuilt_node_that_has_yet_to_fetch_it`.
+`known_issue_approval_survives_a_rebuild_before_it_has_reached_all_peers`.

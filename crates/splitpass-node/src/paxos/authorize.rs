@@ -222,25 +222,26 @@ impl Node {
         })?;
         let (generation, recovery_key) = (live.generation, Some(live.recovery_key));
         let approval = Approval { reset_key, generation, expiry, recovery_key };
-        let (epochs, issued_at, earlier, position) = {
+        let (epochs, issued_at, is_withdrawal, position) = {
             let guard = self.lock_account(&account);
             let (epochs, mut batch) = (guard.check_serving()?, WriteBatch::default());
             let earlier: Option<Approval> = self.store.read(Table::Approvals, &account.0)?;
+            // The peers may hold another approval than `earlier`, if the command that stored it failed.
+            // A fetch of their copies can end as soon as the new row is stored, so this precedes that.
+            let is_withdrawal = lifetime.is_zero()
+                || earlier.is_some()
+                || takeover::has_pending_approvals(self, self.get_partition(&account));
             batch.put(Table::Approvals, &account.0, &approval);
             let event = AuditEvent::ResetApproval { account, reset_key, generation, expiry };
             let event = StagedEvent::new(self, event, &mut batch);
             let position = self.store.write(batch)?;
             event.emit_when_durable(self);
-            (epochs, self.get_time(), earlier, position)
+            (epochs, self.get_time(), is_withdrawal, position)
         };
         self.store.flush().await?;
         let approval = ExportedApproval { account, version, row: encode(&approval) };
         let copy = ApprovalCopy { issued_at, approval };
         let is_stored = takeover::send_approval_copy(self, epochs.get(self.operator), copy).await;
-        // The peers may hold another approval than `earlier`, if the command that stored it failed.
-        let is_withdrawal = lifetime.is_zero()
-            || earlier.is_some()
-            || takeover::has_pending_approvals(self, self.get_partition(&account));
         if is_withdrawal && !(is_stored && self.wait_for_position_holders(position).await) {
             return Err(Refusal::NotReady(
                 "the command has taken effect at this node, but a rebuild or rollback could restore \

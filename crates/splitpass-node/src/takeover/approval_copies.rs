@@ -56,10 +56,21 @@ pub(super) async fn fetch_copies(
     partition: Partition,
     claim: &SignedClaim,
 ) -> Option<Vec<ExportedApproval>> {
-    let (cluster, peers) = (&node.get_cluster(), list_reachable_peers(node, partition));
+    let peers = list_reachable_peers(node, partition);
     if peers.len() <= THRESHOLD {
         return None;
     }
+    fetch_common_copies(node, partition, claim, &peers).await
+}
+
+/// Returns the approvals in `partition` on which `peers` agree, or `None` if one or all did not answer.
+pub(super) async fn fetch_common_copies(
+    node: &Node,
+    partition: Partition,
+    claim: &SignedClaim,
+    peers: &[OperatorIndex],
+) -> Option<Vec<ExportedApproval>> {
+    let cluster = &node.get_cluster();
     // The first empty list ends the wait, so that a slow peer rarely delays a takeover.
     let fetch_list = |peer| async move {
         let request = PeerRequest::GetApprovals { partition, claim: claim.clone() };
@@ -73,7 +84,7 @@ pub(super) async fn fetch_copies(
             Err(_) => Err(None),
         }
     };
-    let lists = match try_join_all(peers.into_iter().map(fetch_list)).await {
+    let lists = match try_join_all(peers.iter().copied().map(fetch_list)).await {
         Ok(lists) => lists,
         Err(result) => return result,
     };
@@ -85,7 +96,7 @@ pub(super) async fn fetch_copies(
             Some(ExportedApproval { version: common.version.min(other.version), ..common })
         })
     };
-    Some(lists[0].iter().cloned().filter_map(find_common).collect())
+    Some(lists.first()?.iter().cloned().filter_map(find_common).collect())
 }
 
 /// Answers [`PeerRequest::HoldApproval`].

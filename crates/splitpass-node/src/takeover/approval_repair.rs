@@ -11,11 +11,12 @@ use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::Table;
 use splitpass_protocol::{AccountId, Partition, THRESHOLD};
 
-use super::approval_copies::{fetch_copies, send_approval_copy};
+use super::approval_copies::{fetch_common_copies, send_approval_copy};
 use super::pass::list_reachable_peers;
 use super::{ApprovalCopy, ExportedApproval, succession};
 use crate::Node;
 use crate::ownership::SignedClaim;
+use crate::ownership::partitions::{DataState, iter_partitions};
 use crate::paxos::Approval;
 use crate::records::storage::{parse_key, read_version};
 
@@ -25,7 +26,7 @@ const MAX_CONCURRENCY: usize = 16;
 
 #[derive(Default)]
 pub(super) struct ApprovalRepair {
-    /// The claim to each partition whose takeover lacked a peer's copies.
+    /// The claim to each partition whose takeover lacked a peer's copies, or preceded the node's start.
     pending_claims: Mutex<BTreeMap<Partition, SignedClaim>>,
     /// On the monotonic clock.
     next_pass_time: Mutex<Duration>,
@@ -35,6 +36,19 @@ impl ApprovalRepair {
     /// Makes later passes fetch the copies for `partition`, while it is served under `claim`.
     pub(super) fn add_partition(&self, partition: Partition, claim: &SignedClaim) {
         self.pending_claims.lock().insert(partition, claim.clone());
+    }
+}
+
+/// Makes the passes fetch the copies for each partition that this store has taken over. It does not
+/// record which takeovers lacked them.
+pub(super) fn add_claimed_partitions(node: &Node) {
+    for partition in iter_partitions(&node.get_cluster()) {
+        let row = node.lock_partition(partition).get_row().clone();
+        if let Some(claim) = &row.claims[node.operator.to_offset()]
+            && row.data == DataState::Complete
+        {
+            node.takeover.approval_repair.add_partition(partition, claim);
+        }
     }
 }
 
@@ -88,10 +102,16 @@ async fn restore_approvals(node: &Node, partition: Partition, claim: &SignedClai
     if node.lock_partition(partition).get_epochs().get(node.operator) != epoch {
         return Some(());
     }
-    let approvals = fetch_copies(node, partition, claim).await?;
+    let peers = list_reachable_peers(node, partition);
+    let approvals = fetch_common_copies(node, partition, claim, &peers).await?;
     let guard = node.lock_partition(partition);
     (guard.check_serving().ok()?.get(node.operator) == epoch).then_some(())?;
-    succession::add_approvals(node, partition, approvals).ok()
+    if peers.len() > THRESHOLD {
+        return succession::add_approvals(node, partition, approvals).ok();
+    }
+    // The absent peers' copies could only remove some of `approvals`.
+    let is_missing = |it| succession::is_approval_missing(node, partition, it) != Ok(false);
+    (!approvals.iter().any(is_missing)).then_some(())
 }
 
 /// Returns the approval for `account`, dated before any later withdrawal, and the epoch that serves it.

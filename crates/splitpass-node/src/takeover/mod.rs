@@ -87,6 +87,7 @@ impl State {
 }
 
 pub(super) fn spawn_tasks(node: &Arc<Node>) {
+    approval_repair::add_claimed_partitions(node);
     node.environment.spawn(Box::pin(run_maintenance(Arc::clone(node))));
 }
 

@@ -228,22 +228,28 @@ pub(super) fn add_approvals(
     approvals: Vec<ExportedApproval>,
 ) -> Result<(), StoreError> {
     let mut batch = WriteBatch::default();
-    for ExportedApproval { account, version, row } in approvals {
-        // A corrupt row may have been a withdrawal.
-        if node.get_partition(&account) != partition
-            || node.store.get(Table::Approvals, &account.0) != Ok(None)
-        {
-            continue;
-        }
-        let state = records::read_record(node, &account)?.state;
-        if state.has_kept_recovery_key_since(version) {
-            batch.put(Table::Approvals, &account.0, &decode::<Approval>(&row)?);
+    for approval in approvals {
+        if is_approval_missing(node, partition, &approval)? {
+            batch.put(Table::Approvals, &approval.account.0, &decode::<Approval>(&approval.row)?);
         }
     }
     if !batch.0.is_empty() {
         node.store.write(batch)?;
     }
     Ok(())
+}
+
+/// Returns whether [`add_approvals`] would store `approval`.
+pub(super) fn is_approval_missing(
+    node: &Node,
+    partition: Partition,
+    approval: &ExportedApproval,
+) -> Result<bool, StoreError> {
+    let ExportedApproval { account, version, .. } = approval;
+    // A corrupt row may have been a withdrawal.
+    Ok(node.get_partition(account) == partition
+        && node.store.get(Table::Approvals, &account.0) == Ok(None)
+        && records::read_record(node, account)?.state.has_kept_recovery_key_since(*version))
 }
 
 fn build_row_key(partition: Partition) -> Vec<u8> {

@@ -35,6 +35,12 @@ impl Fixture {
         self.simulation.block_on(self.simulation.wait_until_ready());
     }
 
+    /// Restarts the node, and waits for two passes of its repair of approvals.
+    fn restart_operator(&self, operator: u8) {
+        self.simulation.restart(get_name(operator));
+        self.simulation.advance_time(MINUTE);
+    }
+
     fn reset_password(&self) -> &'static str {
         let client = self.simulation.create_client();
         let reset = client.reset(USERNAME, &self.code, NEW_PASSWORD, Default::default());
@@ -148,25 +154,67 @@ fn known_issue_approval_survives_a_rebuild_before_it_has_reached_all_peers() {
     assert_eq!(code, "ok");
 }
 
+/// Rebuilds operator 1 while operator 5 is down, and restarts it before it can fetch its approval.
+fn restart_before_fetch(seed: u64) -> Fixture {
+    let fixture = Fixture::new(seed);
+    crash_nodes(&fixture.simulation, &[5]);
+    fixture.rebuild_operator(1);
+    fixture.simulation.advance_time(5 * SECOND);
+    fixture.restart_operator(1);
+    fixture
+}
+
 #[test]
-#[should_panic(expected = "the restarted node never fetches the approval")]
-fn known_issue_approval_survives_a_restart_of_a_rebuilt_node_that_has_yet_to_fetch_it() {
-    let reset_after_rebuild = |is_restarted| {
-        let fixture @ Fixture { simulation, .. } = &Fixture::new(4);
-        crash_nodes(simulation, &[5]);
-        fixture.rebuild_operator(1);
-        simulation.advance_time(5 * SECOND);
-        if is_restarted {
-            simulation.restart(get_name(1));
+fn approval_survives_a_restart_of_a_rebuilt_node_that_has_yet_to_fetch_it() {
+    let fixture = restart_before_fetch(4);
+    start_nodes(&fixture.simulation, &[5]);
+    fixture.simulation.advance_time(2 * MINUTE);
+    assert_eq!(fixture.reset_password(), "ok");
+}
+
+#[test]
+fn replacement_of_an_unfetched_approval_needs_three_peers_after_a_restart() {
+    let mut fixture = restart_before_fetch(10);
+    fixture.code = fixture.simulation.scheduler.sample(RecoveryCode::generate);
+    crash_nodes(&fixture.simulation, &[4]);
+    assert!(matches!(fixture.approve_reset(1, MINUTE), Err(Refusal::NotReady(_))));
+}
+
+#[test]
+fn restarted_node_approves_beside_two_stopped_operators_if_it_lacks_no_approval() {
+    let fixture = Fixture::new(11);
+    fixture.rebuild_operator(1);
+    // The peers keep their copies of the used approval.
+    assert_eq!(fixture.reset_password(), "ok");
+    crash_nodes(&fixture.simulation, &[4, 5]);
+    fixture.simulation.restart(get_name(1));
+    fixture.simulation.advance_time(5 * SECOND);
+    assert_eq!(fixture.approve_reset(1, MINUTE), Ok(()));
+}
+
+/// No peer learns of the command, so all four still hold the first approval.
+#[test]
+fn restart_restores_no_withdrawn_or_replaced_approval() {
+    for (lifetime, is_fetched) in itertools::iproduct!([Duration::ZERO, 60 * MINUTE], [false, true])
+    {
+        let mut fixture = restart_before_fetch(12);
+        if is_fetched {
+            start_nodes(&fixture.simulation, &[5]);
+            fixture.simulation.advance_time(MINUTE);
         }
-        start_nodes(simulation, &[5]);
-        simulation.advance_time(2 * MINUTE);
-        fixture.reset_password()
-    };
-    assert_eq!(reset_after_rebuild(false), "ok");
-    let code = reset_after_rebuild(true);
-    assert_ne!(code, "invalid_credentials", "the restarted node never fetches the approval");
-    assert_eq!(code, "ok");
+        drop_peer_requests(&fixture.simulation, |_, _, request| {
+            matches!(request, PeerRequest::Takeover(takeover::PeerRequest::HoldApproval { .. }))
+        });
+        let other_code = fixture.simulation.scheduler.sample(RecoveryCode::generate);
+        let code = std::mem::replace(&mut fixture.code, other_code);
+        assert!(matches!(fixture.approve_reset(1, lifetime), Err(Refusal::NotReady(_))));
+        fixture.code = code;
+        if !is_fetched {
+            start_nodes(&fixture.simulation, &[5]);
+        }
+        fixture.restart_operator(1);
+        assert_eq!(fixture.reset_password(), "invalid_credentials", "{lifetime:?}, {is_fetched}");
+    }
 }
 
 #[test]

@@ -225,6 +225,37 @@ fn approval_works_once_although_the_reset_sets_the_old_recovery_key_again() {
     assert_eq!(reset(&fixture, &code, OTHER_PASSWORD), Err(ClientError::InvalidCredentials));
 }
 
+/// Rebuilt nodes fetch the peers' copies after each start, and the peers keep those of used approvals.
+#[test]
+fn restart_restores_no_used_approval() {
+    for change_count in [0, 1, splitpass_node::records::MAX_RECENT_WRITES + 1] {
+        let fixture = Fixture::new(0);
+        for name in fixture.list_nodes() {
+            fixture.wipe(name);
+            fixture.start(name);
+            fixture.block_on(fixture.wait_until_ready());
+        }
+        let code = fixture.scheduler.sample(RecoveryCode::generate);
+        approve(&fixture, &ALL_OPERATORS, &code);
+        let recovery_key = fixture.recovery_code.derive_key(&fixture.account).get_public_key();
+        let value =
+            WriteValue::Reset { credential: fixture.deal_credential(NEW_PASSWORD), recovery_key };
+        let record = fixture.certify(&fixture.read_record(1), Some(&value), [1, 2, 3]);
+        for operator in ALL_OPERATORS {
+            fixture.offer(operator, std::slice::from_ref(&record)).expect("it is certified");
+        }
+        let client = fixture.create_client();
+        for _ in 0..change_count {
+            let change =
+                client.change_password(USERNAME, NEW_PASSWORD, NEW_PASSWORD, Default::default());
+            fixture.block_on(change).expect("the password is correct");
+        }
+        fixture.list_nodes().into_iter().for_each(|name| fixture.restart(name));
+        fixture.advance_time(Duration::from_secs(120));
+        assert_eq!(reset(&fixture, &code, OTHER_PASSWORD), Err(ClientError::InvalidCredentials));
+    }
+}
+
 #[test]
 fn approval_ends_with_its_lifetime_a_reset_by_code_and_a_deletion() {
     let fixture = Fixture::new(0);
