@@ -7,3 +7,4 @@
 - **Fix:** A `throttled` at that login's deadline gives `unavailable`.
 - **Cost:** A repetition that really lost gives `unavailable` in that case too.
 - **Test:** `repeated_write_whose_follow_up_login_times_out_on_a_throttled_account_is_unavailable` failed before the fix.
+- **Rerun:** With the programs of 13adf738, the reproduction no longer shows the bug. Timeouts of 1 to 1.4 s give `unavailable`, and those of 1.6 and 1.8 s `ok`.

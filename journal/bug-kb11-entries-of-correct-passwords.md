@@ -48,5 +48,6 @@ The expected failures are `logins_that_end_between_their_rounds_throttle_no_acco
 guesses back. The comparison needs the blinds or the OPRF outputs in the storage, which are tests of the password without Argon2id. Whether the
 client then vouches is also a test, and one that nobody has counted if the earlier start was throttled. And no success comes once the limit is full.
 
-**Not built: storing every confirmation.** It needs three witnesses with intact disks, and the signature needs one witness or the client. A signature
+**Tried and dropped: storing every confirmation.** Each node stored every confirmed attempt for a window, and not only beside a silent peer. All three expected failures failed as before: in none of them does
+any operator get a proof that covers the entry, so there is nothing to store. Elsewhere it needs three witnesses with intact disks, and the signature needs one witness or the client. A signature
 that arrives only after the account's next write no longer verifies, and the entry then needs three peers as before.

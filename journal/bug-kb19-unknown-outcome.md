@@ -17,4 +17,5 @@ effect" stays, and is true. `known_issue_write_whose_datagrams_are_all_lost_is_u
 **What fell outside the argument.** Writes that [waited for a connection](bug-kb31-writes-in-an-overload.md) in an overload now arrive. And results that denied a
 [commit by replay](bug-kb45-commit-after-conflict.md) were false, and are now true.
 
-**Test.** `change_with_an_unknown_outcome_does_not_commit_after_a_later_login` is expected to fail.
+**Test.** `change_with_an_unknown_outcome_does_not_commit_after_a_later_login` is expected to fail. With the programs of 13adf738, the reproduction still shows the late commit:
+the change gave `outcome_unknown`, the old password logged in, and 4 s after the partition it was refused.

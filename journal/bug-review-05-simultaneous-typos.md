@@ -17,8 +17,11 @@ reset was acknowledged, and its login was throttled for an hour.
 Opening the entry only after a reset fixed that, and was undone. In random seed 2690 the owner's own login overlapped its change and left an entry, and its device was then
 throttled (`owner_logs_in_after_logins_that_overlapped_its_change`). Operators see the same in both cases, so one held entry serves only one of them, and the second needs no thief.
 
+**A second held entry, for resets only, was built and dropped.** A change opened one entry, and a reset both. The expected failure then met its promise, and the owner still logged in after its
+overlapping logins. But the entry comes out of every owner's part. On a throttled account the device key admitted two typos, not three, and 16 other tests that count those entries failed. So an outsider and two
+typos would lock any owner out, where the bug takes a thief with the password and the device key, and an `admit` ticket ends it.
+
 | Further option (only reasoned about) | Verdict |
 |---|---|
 | Keep the change's own entry reserved until it commits | Only its three signers know of it. With two changes through different operators, a thief fills all five. |
-| Hold a second entry, for resets only | Every owner would have two typos with the device key, not three. |
 | Let the resetting client sign its next attempt with the new client key, so that it needs no entry | Sound, but only while that process runs: a stored key logs in without the password, and a stored blind is an offline test. It was not built. |

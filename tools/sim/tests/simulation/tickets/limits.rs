@@ -233,6 +233,26 @@ fn new_cap_counts_the_tickets_that_were_accepted_while_the_counter_was_down() {
     assert_eq!(counters.reset_account(200, true), Err(TicketError::CapReached.into()));
 }
 
+/// Uses a share of the cap while the counters are down for `downtime`, and again 61 minutes later.
+fn reset_after_late_report(downtime: Duration) -> [Result<(), ClientError>; 2] {
+    let counters = StoppedCounters::new(2);
+    counters.reset_account(0, false).unwrap();
+    counters.fixture.advance_time(downtime);
+    counters.start_nodes();
+    counters.fixture.advance_time(3660 * SECOND - downtime);
+    [counters.reset_account(100, false), counters.reset_account(200, true)]
+}
+
+#[test]
+#[should_panic(expected = "a ticket counts for more than an hour")]
+fn known_issue_ticket_that_is_reported_late_counts_for_one_hour() {
+    assert_eq!(reset_after_late_report(10 * SECOND), [Ok(()), Ok(())]);
+    let results = reset_after_late_report(1800 * SECOND);
+    let late_results = [Ok(()), Err(TicketError::CapReached.into())];
+    assert_ne!(results, late_results, "a ticket counts for more than an hour");
+    assert_eq!(results, [Ok(()), Ok(())]);
+}
+
 #[test]
 #[should_panic(expected = "a ticket exceeds the new cap")]
 fn known_issue_new_cap_holds_while_the_counter_is_down() {
