@@ -20,7 +20,8 @@ Let all five clocks be slow while the provider issues a ticket. They are correct
 worked. 339ba26 refuses it.
 
 **Fix, where the nodes saw the clocks become slow.** A step back that repeats over 15 s of a range undoes no step forward. The node then counts the next 30 days as shown, in the same row
-(`TimeRanges::record_possible_lag`). `write_voids_a_ticket_that_was_issued_after_the_clocks_stepped_back` failed before that.
+(`TimeRanges::record_possible_lag`). `write_voids_a_ticket_that_was_issued_after_the_clocks_stepped_back` failed before that. On the real programs, with five clocks that were 100 s slow twice,
+13adf738 accepted the ticket and the fixed node refuses it. The reproduction of the future write time still passes.
 
 **Cost.** In those 30 days a write under fast clocks voids the account's tickets until its own time, as in 339ba26. The correction of clocks that were fast for longer than their lead is such a step too.
 
