@@ -14,7 +14,7 @@ the phase has its result. `update_cluster` asks for digests, and downloads only 
 after an activation. `update_cluster` takes one more round trip when there is an update.
 
 **What remains.** A download that alone takes over about half of the timeout can still miss it. Waiting longer would let two malicious operators stop the login.
-Concurrent operations of one client stagger their downloads separately.
+Concurrent operations of one client stagger their downloads separately. The two `known_issue_login_succeeds_if_one_download_*` tests are expected to fail.
 
 **Tests.** `client::transport::downloads`. `login_and_update_succeed_if_one_download_takes_half_of_the_timeout` failed in all eight cases with the old schedule.
 `update_cluster_does_not_repeat_a_slow_download` now expects one download in place of five.

@@ -37,4 +37,4 @@ and gets another export key. A pad that it could keep would derive from the pass
 show both losses. A further field in the credential would end them, but nodes and clients of earlier releases could not read it. It was not built.
 
 **Open: a change or refresh by those releases** draws a random nonce, and passes on no secret that the backup's device lacks. What opens the backup afterwards would open it from that device's files alone or with a guessed password,
-so no change to the clients alone can fix this. Operators could hold the backup's key in shares, which is the second rejected option above. No test shows this case.
+so no change to the clients alone can fix this. Operators could hold the backup's key in shares, which is the second rejected option above. `known_issue_unconfirmed_code_outlasts_a_change_by_an_earlier_client` is expected to fail. Its change has a credential as those releases deal it.

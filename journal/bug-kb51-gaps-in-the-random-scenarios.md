@@ -7,8 +7,11 @@ hints in datagrams or rate limits.
 |---|---|
 | Failing seeds | [bug-ns1-failing-seeds.md](bug-ns1-failing-seeds.md) has the causes and fixes of those found at 339ba26. |
 | Share recovery | Closed. A fifth of the scenarios [replace operators and erase keys](bug-kb03-share-recovery-races.md) beside the other faults, and check every operator's share of four dormant accounts at the end. An erasure now also waits for the [copies](bug-kb04-three-lost-disks-without-old-keys.md). |
-| Forged hints | Random relays forge each kind of hint. Nobody forges one in a datagram. |
-| Rate limits | Still absent. `ingress/limits.rs` has directed tests. |
+| Forged hints | Random relays forge each kind of hint. With `--ingress-faults`, 5%, 30% or all of the datagrams also get a random hint, beside their reply. |
+| Rate limits | With `--ingress-faults`, packets pass the production admission, and floods of up to 2 s exhaust the default limits at one to five operators. Limits on connections and shedding are absent. |
+
+That option leaves the default scenarios' random draws unchanged, and the checker got no excuse for it. Of its seeds 0 to 999, 996 passed, and four broke only availability. CI runs only six, in
+`forged_hints_and_rate_limits_violate_no_promise`, which also requires that hints were forged and that both kinds of refusal occurred.
 
 No random scenario loses three disks at once, so only the directed tests in `recovery::shares::copies` depend on a copy.
 

@@ -86,7 +86,8 @@ pub fn run_attack(seed: u64) -> ScenarioResult {
         history.operations = attacker.workload.take_operations();
         history.operations.extend(attacker.operations.take());
         history.outages = attacker.outages.take();
-        ScenarioResult { report: check(&mut history), history, events: vec![format!("{attack:?}")] }
+        let (events, ingress_counts) = (vec![format!("{attack:?}")], Default::default());
+        ScenarioResult { report: check(&mut history), history, events, ingress_counts }
     })
 }
 

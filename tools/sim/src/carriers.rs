@@ -11,13 +11,17 @@ use futures::channel::oneshot;
 use futures::future::{BoxFuture, pending};
 use futures::{FutureExt as _, TryFutureExt as _};
 use parking_lot::Mutex;
+use rand::seq::IndexedRandom as _;
 use splitpass_client_core::{Carrier, CarrierError, Carriers};
+use splitpass_node::Node;
 use splitpass_protocol::encoding::{decode, encode};
+use splitpass_protocol::message::{Reply, Request};
 use splitpass_protocol::transport::{
     Hint, MAX_DATAGRAM_BYTES, MAX_WRITE_DATAGRAM_BYTES, PACKET_PATH, PADDED_DATAGRAM_BYTES,
     ReplyBody, ReplyPacket, RequestPacket,
 };
 
+use crate::relay::HINTS;
 use crate::{Call, Host, Network, NodeName, ProcessId, RelayBehavior};
 
 /// A node drops a packet that has waited this long for it to resume.
@@ -25,6 +29,8 @@ const MAX_QUEUE_DURATION: Duration = Duration::from_secs(1);
 /// The longest delay of a duplicate, and of a replay.
 const MAX_DUPLICATE_DELAY: Duration = Duration::from_secs(2);
 const MAX_REPLAY_DELAY: Duration = Duration::from_secs(90);
+/// The longest delay of a forged hint. Most arrive before the reply, and the others after it.
+const MAX_FORGERY_DELAY: Duration = Duration::from_millis(5);
 
 thread_local! {
     /// The large requests that went by HTTPS. No other may need IP fragments.
@@ -87,6 +93,21 @@ impl SimulatedCarriers {
             None => async { Err(CarrierError("the host is unknown".to_owned())) }.boxed(),
         }
     }
+
+    /// May answer `datagram` with a random hint, as anyone who sees it can.
+    fn forge_hint(&self, datagram: &[u8]) {
+        let Self { network, socket, .. } = self;
+        if !network.scheduler.sample_bool(network.get_conditions().forged_hint_probability) {
+            return;
+        }
+        network.update_counts(|counts| counts.forged_hint_count += 1);
+        let id = RequestPacket::decode(datagram).expect("clients send valid packets").get_id();
+        let hint = network.scheduler.sample(|rng| *HINTS.choose(rng).expect("not empty"));
+        let forgery = ReplyPacket { id, body: ReplyBody::Hint(hint) }.encode();
+        let delay = network.scheduler.sample_duration(Duration::ZERO, MAX_FORGERY_DELAY);
+        let (arrival, socket) = (network.scheduler.sleep(delay), Arc::clone(socket));
+        network.spawn(arrival.map(move |()| socket.lock().push_datagram(forgery)));
+    }
 }
 
 impl Carriers for SimulatedCarriers {
@@ -106,6 +127,7 @@ impl Carriers for SimulatedCarriers {
         if self.udp != Udp::Open {
             return;
         }
+        self.forge_hint(datagram);
         let (reply, request_length) = (
             self.send(Carrier::Datagram, address, datagram),
             datagram.len().min(MAX_DATAGRAM_BYTES),
@@ -176,18 +198,17 @@ impl Network {
 
     /// Sends `transmission` once the result is polled. Duplicates and replays follow by themselves.
     pub fn transmit_packet(self: &Arc<Self>, transmission: Transmission) -> PacketFuture {
-        let Transmission { destination, packet, .. } = transmission;
         let mut is_copied = false;
         if let Some(delay) = self.sample_duplicate_delay() {
-            self.replay_packet(destination, packet.clone(), delay);
+            self.replay_packet(transmission.clone(), delay);
             is_copied = true;
         }
         if self.scheduler.sample_bool(self.get_conditions().replay_probability) {
             let delay = self.scheduler.sample(|rng| {
                 crate::workload::sample_duration(rng, 0.001, MAX_REPLAY_DELAY.as_secs_f64())
             });
-            for name in self.list_addressed_nodes(destination.operator) {
-                self.replay_packet(name, packet.clone(), delay);
+            for destination in self.list_addressed_nodes(transmission.destination.operator) {
+                self.replay_packet(Transmission { destination, ..transmission.clone() }, delay);
             }
             is_copied = true;
         }
@@ -196,11 +217,11 @@ impl Network {
             true if !is_copied => CarrierError::from_connect_failure(&error.0),
             _ => error,
         };
-        Arc::clone(self).exchange_packet(destination, packet).map_err(convert_error).boxed()
+        Arc::clone(self).exchange_packet(transmission).map_err(convert_error).boxed()
     }
 
-    fn replay_packet(self: &Arc<Self>, name: NodeName, packet: RequestPacket, delay: Duration) {
-        let exchange = Arc::clone(self).exchange_packet(name, packet);
+    fn replay_packet(self: &Arc<Self>, transmission: Transmission, delay: Duration) {
+        let exchange = Arc::clone(self).exchange_packet(transmission);
         self.spawn(self.scheduler.sleep(delay).then(|()| exchange).map(drop));
     }
 
@@ -211,8 +232,7 @@ impl Network {
 
     async fn exchange_packet(
         self: Arc<Self>,
-        destination: NodeName,
-        packet: RequestPacket,
+        Transmission { carrier, destination, packet }: Transmission,
     ) -> Result<Option<ReplyPacket>, CarrierError> {
         if !self.cross_link(Host::Client, Host::Node(destination)).await {
             return Ok(None);
@@ -223,23 +243,20 @@ impl Network {
                 let (sender, receiver) = oneshot::channel();
                 let (network, arrival_time) =
                     (Arc::clone(&self), self.scheduler.get_elapsed_time());
+                let ingress = self.get_ingress(destination, &node);
                 let handler = async move {
                     if network.scheduler.get_elapsed_time() > arrival_time + MAX_QUEUE_DURATION {
                         return drop(sender.send(None));
                     }
                     let serve = async |request| {
-                        if !network.has_interceptor() {
-                            return Ok(node.handle_request(request).await);
-                        }
-                        let call =
-                            Call { source: Host::Client, destination, request: encode(&request) };
-                        match network.send(call).await {
-                            Ok(reply) => Ok(decode(&reply).expect("interceptors return a Reply")),
-                            Err(_) => pending().await,
-                        }
+                        Ok(network.serve_request(destination, &node, request).await)
+                    };
+                    let reply = match ingress {
+                        Some(ingress) => ingress.handle_packet(carrier, packet).await,
+                        None => node.handle_packet(&packet, serve).await,
                     };
                     // The caller may have gone.
-                    let _ = sender.send(node.handle_packet(&packet, serve).await);
+                    let _ = sender.send(reply);
                 };
                 self.scheduler.spawn(process, handler.boxed());
                 receiver.await.map_err(|_| CarrierError("connection reset".to_owned()))
@@ -248,6 +265,23 @@ impl Network {
         match self.cross_link(Host::Node(destination), Host::Client).await {
             true => reply,
             false => Ok(None),
+        }
+    }
+
+    /// Passes a request that `node` has opened to the interceptor, or else to `node` itself.
+    pub(crate) async fn serve_request(
+        self: &Arc<Self>,
+        destination: NodeName,
+        node: &Arc<Node>,
+        request: Request,
+    ) -> Reply {
+        if !self.has_interceptor() {
+            return node.handle_request(request).await;
+        }
+        let call = Call { source: Host::Client, destination, request: encode(&request) };
+        match self.send(call).await {
+            Ok(reply) => decode(&reply).expect("interceptors return a Reply"),
+            Err(_) => pending().await,
         }
     }
 

@@ -15,6 +15,7 @@ pub mod hooks;
 pub mod load;
 pub mod malicious;
 mod network;
+mod rate_limits;
 pub mod raw_channel;
 mod relay;
 pub mod scenario;
@@ -26,7 +27,9 @@ pub use carriers::{PacketFuture, PacketInterceptor, Transmission, Udp};
 pub use clock::Clock;
 pub use disk::{Disk, DiskImage};
 pub use driver::Driver;
-pub use network::{Call, Host, Interceptor, Network, NetworkConditions, NodeName, ResponseFuture};
+pub use network::{
+    Call, Host, IngressCounts, Interceptor, Network, NetworkConditions, NodeName, ResponseFuture,
+};
 pub use relay::RelayBehavior;
 pub use scheduler::{ProcessId, Scheduler, Sleep};
 pub use simulation::{Simulation, SimulationConfig};

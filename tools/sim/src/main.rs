@@ -8,7 +8,7 @@ use itertools::Itertools as _;
 use rayon::prelude::*;
 use splitpass_history::{Excuse, check_without};
 use splitpass_sim::attack::run_attack;
-use splitpass_sim::scenario::run_scenario;
+use splitpass_sim::scenario::{run_ingress_scenario, run_scenario};
 
 /// Runs random fault scenarios and checks each history against the promises.
 #[derive(Parser)]
@@ -22,6 +22,9 @@ struct Arguments {
     /// Runs the timed attacks instead of random faults.
     #[arg(long)]
     attacks: bool,
+    /// Adds forged hints in datagrams and exhausted rate limits to the random faults.
+    #[arg(long, conflicts_with = "attacks")]
+    ingress_faults: bool,
     /// Prints each scenario's faults and operations.
     #[arg(long)]
     verbose: bool,
@@ -48,7 +51,11 @@ fn main() -> ExitCode {
 }
 
 fn run_seed(arguments: &Arguments, seed: u64) -> Counts {
-    let run = if arguments.attacks { run_attack } else { run_scenario };
+    let run = match arguments {
+        Arguments { attacks: true, .. } => run_attack,
+        Arguments { ingress_faults: true, .. } => run_ingress_scenario,
+        _ => run_scenario,
+    };
     // The panic's message and the seed are already on standard error.
     let Ok(result) = std::panic::catch_unwind(|| run(seed)) else {
         return Counts::from([("failed seeds".to_owned(), 1)]);

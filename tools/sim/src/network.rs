@@ -11,8 +11,10 @@ use parking_lot::Mutex;
 use splitpass_node::{NetworkError, Node};
 use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::encoding::{decode, encode};
+use splitpass_protocol::message::Request;
 use splitpass_protocol::{NodeId, OperatorIndex};
 
+use crate::rate_limits::LimitedIngress;
 use crate::{PacketFuture, PacketInterceptor, ProcessId, RelayBehavior, Scheduler, Transmission};
 
 /// The address of a node's machine.
@@ -65,6 +67,19 @@ pub struct NetworkConditions {
     pub duplication_probability: f64,
     /// The probability that a packet is replayed to all nodes of its operator, up to 90 s later.
     pub replay_probability: f64,
+    /// The probability that a client also gets a forged hint for its datagram.
+    pub forged_hint_probability: f64,
+}
+
+/// How often clients have met forged hints and rate limits.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct IngressCounts {
+    /// The forged hints in datagrams.
+    pub forged_hint_count: u64,
+    /// The packets that a limit answered with a hint, or dropped.
+    pub limited_packet_count: u64,
+    /// The requests that a limit answered with a sealed refusal.
+    pub limited_request_count: u64,
 }
 
 /// Connects clients and nodes.
@@ -85,6 +100,10 @@ struct State {
     /// The client address of every node that has run.
     addresses: BTreeMap<String, NodeName>,
     relays: BTreeMap<String, RelayBehavior>,
+    has_rate_limits: bool,
+    /// The limits of the running nodes that have had a packet.
+    ingresses: BTreeMap<NodeName, Arc<LimitedIngress>>,
+    ingress_counts: IngressCounts,
 }
 
 impl NodeName {
@@ -109,6 +128,7 @@ impl Default for NetworkConditions {
             loss_probability: 0.0,
             duplication_probability: 0.0,
             replay_probability: 0.0,
+            forged_hint_probability: 0.0,
         }
     }
 }
@@ -133,6 +153,24 @@ impl Network {
     /// Adds `delay` to each direction of the links between clients and the nodes of `operator`.
     pub fn set_client_delay(&self, operator: OperatorIndex, delay: Duration) {
         self.state.lock().client_delays.insert(operator, delay);
+    }
+
+    /// Makes nodes apply the default rate limits to all clients together.
+    pub fn enable_rate_limits(&self) {
+        self.state.lock().has_rate_limits = true;
+    }
+
+    /// Spends the clients' budget for requests like `request` at `operators`.
+    pub fn exhaust_rate_limits(&self, operators: &[OperatorIndex], request: &Request) {
+        let ingresses = self.state.lock().ingresses.clone();
+        for (_, ingress) in ingresses.iter().filter(|it| operators.contains(&it.0.operator)) {
+            ingress.exhaust_limit(request);
+        }
+    }
+
+    /// Returns the counts since the simulation's start.
+    pub fn get_ingress_counts(&self) -> IngressCounts {
+        self.state.lock().ingress_counts
     }
 
     /// Replaces the interceptor.
@@ -236,8 +274,25 @@ impl Network {
             Some(listener) => state.listeners.insert(name, listener),
             None => state.listeners.remove(&name),
         };
+        let previous_ingress = state.ingresses.remove(&name);
         drop(state);
-        drop(previous_listener);
+        drop((previous_listener, previous_ingress));
+    }
+
+    /// Returns the limits of `node`, which runs at `name`, or `None` if they are not enabled.
+    pub(crate) fn get_ingress(
+        self: &Arc<Self>,
+        name: NodeName,
+        node: &Arc<Node>,
+    ) -> Option<Arc<LimitedIngress>> {
+        let mut state = self.state.lock();
+        let create_ingress = || LimitedIngress::new(self, name, Arc::clone(node));
+        (state.has_rate_limits)
+            .then(|| Arc::clone(state.ingresses.entry(name).or_insert_with(create_ingress)))
+    }
+
+    pub(crate) fn update_counts(&self, update: impl FnOnce(&mut IngressCounts)) {
+        update(&mut self.state.lock().ingress_counts);
     }
 
     pub(crate) fn get_listener(&self, name: NodeName) -> Option<(ProcessId, Arc<Node>)> {

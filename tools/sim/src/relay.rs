@@ -26,7 +26,7 @@ const CACHE_LIFETIME: Duration = Duration::from_secs(2);
 /// The delay between a client and a relay, in each direction.
 const CLIENT_DELAY: Duration = Duration::from_millis(1);
 const SLOW_DELAY: Duration = Duration::from_millis(700);
-const HINTS: [Hint; 6] = [
+pub(crate) const HINTS: [Hint; 6] = [
     Hint::Cookie(Cookie([0; 16])),
     Hint::TooLarge,
     Hint::UnknownKey,

@@ -3,6 +3,7 @@
 mod clients;
 mod documents;
 mod faults;
+mod ingress;
 mod provider;
 mod reconfiguration;
 mod routes;
@@ -26,7 +27,7 @@ use self::provider::Provider;
 use self::shares::{DormantAccounts, SHARE_LOSS_PROBABILITY};
 use crate::malicious::{Behavior, Coalition};
 use crate::workload::{Workload, sample_duration};
-use crate::{NetworkConditions, Simulation, SimulationConfig};
+use crate::{IngressCounts, NetworkConditions, Simulation, SimulationConfig};
 
 /// How long guessers run, and in most scenarios also owners and faults.
 const GUESSING_DURATION: Duration = Duration::from_secs(45);
@@ -51,6 +52,8 @@ pub struct ScenarioResult {
     pub report: Report,
     /// The configuration and each fault, in words.
     pub events: Vec<String>,
+    /// Zero, except after [`run_ingress_scenario`].
+    pub ingress_counts: IngressCounts,
 }
 
 struct Scenario {
@@ -83,9 +86,21 @@ struct Scenario {
 ///
 /// If a node panics, does not recover from a fault, or leaves a write undecided.
 pub fn run_scenario(seed: u64) -> ScenarioResult {
+    run_with_faults(seed, false)
+}
+
+/// As [`run_scenario`], with forged hints in datagrams and with exhausted rate limits.
+pub fn run_ingress_scenario(seed: u64) -> ScenarioResult {
+    run_with_faults(seed, true)
+}
+
+fn run_with_faults(seed: u64, has_ingress_faults: bool) -> ScenarioResult {
     Backend::get_fastest().run_with(|| {
         let mut scenario = Scenario::new(seed);
         scenario.conditions = scenario.sample_packet_faults();
+        if has_ingress_faults {
+            scenario.start_ingress_faults();
+        }
         scenario.simulation.network.set_conditions(scenario.conditions);
         scenario.sample_equivocation();
         scenario.simulation.block_on(scenario.run());
@@ -97,7 +112,8 @@ pub fn run_scenario(seed: u64) -> ScenarioResult {
         history.partitions = scenario.workload.list_partitions(&scenario.simulation.get_cluster());
         let mut report = check(&mut history);
         scenario.workload.explain_violations(&mut report);
-        ScenarioResult { report, history, events: scenario.events.take() }
+        let ingress_counts = scenario.simulation.network.get_ingress_counts();
+        ScenarioResult { report, history, events: scenario.events.take(), ingress_counts }
     })
 }
 

@@ -392,6 +392,7 @@ fn logins_survive_loss_duplication_and_long_delays() {
             loss_probability: if maximum_delay < SECOND { 0.1 } else { 0.0 },
             duplication_probability: 0.2,
             replay_probability: 0.2,
+            forged_hint_probability: 0.0,
         });
         (0..5).for_each(|_| drop(fixture.log_in(PASSWORD).0.unwrap()));
     }

@@ -5,6 +5,7 @@ mod background;
 mod datagrams;
 mod limits;
 mod priority;
+mod scenarios;
 
 use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;

@@ -2,6 +2,7 @@
 
 mod acceptor;
 mod consensus;
+mod earlier_clients;
 mod fixture;
 mod keys;
 mod known_issues;

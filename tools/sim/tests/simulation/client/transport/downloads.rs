@@ -116,6 +116,31 @@ fn login_and_update_succeed_if_one_download_takes_half_of_the_timeout() {
     assert_eq!(failures, []);
 }
 
+/// Logs in with retired keys, on a link where one download takes `transfer_duration`.
+fn log_in_with_slow_download(transfer_duration: Duration) {
+    let fixture = Fixture::new(9);
+    let (client, link) = create_monitored_client(&fixture, Udp::Open);
+    fixture.rotate_keys();
+    let download_count = share_link(&fixture, link, move |_| transfer_duration);
+    let result = fixture.log_in_with(&client, PASSWORD, None).0;
+    assert_ne!(download_count.load(Ordering::Relaxed), 0);
+    let is_unavailable = matches!(result, Err(ClientError::Unavailable(_)));
+    assert!(!is_unavailable, "the login timed out during a download");
+    result.unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the login timed out during a download")]
+fn known_issue_login_succeeds_if_one_download_takes_three_quarters_of_the_timeout() {
+    log_in_with_slow_download(TIMEOUT * 3 / 4);
+}
+
+#[test]
+#[should_panic(expected = "the login timed out during a download")]
+fn known_issue_login_succeeds_if_one_download_outlasts_the_timeout() {
+    log_in_with_slow_download(TIMEOUT * 5 / 4);
+}
+
 #[test]
 fn two_fast_operators_that_never_complete_their_downloads_stop_no_login() {
     for is_retired in [true, false] {

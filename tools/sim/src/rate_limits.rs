@@ -1,0 +1,109 @@
+//! The production admission in front of a simulated node. All clients share one source address.
+
+use std::net::{IpAddr, Ipv4Addr};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use splitpass_client_core::Carrier;
+use splitpass_crypto::SymmetricKey;
+use splitpass_node::admission::{
+    Admission, AdmissionParameters, Origin, PacketResult, RateLimitConfig, SourceClass,
+};
+use splitpass_node::{Ingress, Job, Node};
+use splitpass_protocol::message::{Reply, Request};
+use splitpass_protocol::transport::{Hint, ReplyPacket, RequestPacket};
+
+use crate::{Network, NodeName};
+
+const SOURCE_ADDRESS: IpAddr = IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1));
+
+/// One node's default rate limits. Its queue is served at once, so it sheds nothing.
+pub(crate) struct LimitedIngress {
+    self_reference: Weak<Self>,
+    network: Arc<Network>,
+    name: NodeName,
+    node: Arc<Node>,
+    admission: Admission<Job<Self>>,
+}
+
+impl LimitedIngress {
+    pub(crate) fn new(network: &Arc<Network>, name: NodeName, node: Arc<Node>) -> Arc<Self> {
+        let admission = Admission::new(AdmissionParameters {
+            node: (name.operator, name.id),
+            // The key only ranks packets in the queue.
+            enumeration_key: &SymmetricKey::from_bytes(&[0; 32]),
+            local_key: [name.operator.get(); 16],
+            rate_limit: &RateLimitConfig::default(),
+            worker_count: 1,
+            overload_timeout: Duration::from_millis(60),
+            batch_delay: Duration::ZERO,
+        });
+        Arc::new_cyclic(|self_reference| Self {
+            self_reference: self_reference.clone(),
+            network: Arc::clone(network),
+            name,
+            node,
+            admission,
+        })
+    }
+
+    /// Returns the reply to `packet`, or `None` for silence.
+    pub(crate) async fn handle_packet(
+        self: Arc<Self>,
+        carrier: Carrier,
+        packet: RequestPacket,
+    ) -> Option<ReplyPacket> {
+        let (address, now) = (SOURCE_ADDRESS, self.node.get_now().monotonic_time);
+        let (origin, datagram_age) = match carrier {
+            Carrier::Datagram => (
+                self.admission.identify_datagram(address, packet.cookie, now),
+                Some(Duration::ZERO),
+            ),
+            Carrier::Https => (Origin { address, class: SourceClass::Validated }, None),
+            Carrier::Relay => (Origin { address, class: SourceClass::Relayed }, None),
+        };
+        let (sender, receiver) = oneshot::channel();
+        self.submit_packet(packet, origin, datagram_age, |_| true, |it| drop(sender.send(it)));
+        self.wake_workers();
+        receiver.await.ok().flatten()
+    }
+
+    /// Spends the source's remaining budget for requests like `request`, in every class.
+    pub(crate) fn exhaust_limit(&self, request: &Request) {
+        let now = self.node.get_now().monotonic_time;
+        for class in [SourceClass::Unvalidated, SourceClass::Validated, SourceClass::Relayed] {
+            let origin = Origin { address: SOURCE_ADDRESS, class };
+            while self.admission.admit_request(origin, request, now).is_ok() {}
+        }
+    }
+}
+
+impl Ingress for LimitedIngress {
+    fn get_node(&self) -> &Arc<Node> {
+        &self.node
+    }
+
+    fn get_admission(&self) -> &Admission<Job<Self>> {
+        &self.admission
+    }
+
+    fn wake_worker(&self, worker_index: usize) {
+        let ingress = self.self_reference.upgrade().expect("the caller has a reference");
+        while ingress.run_pass(worker_index) {}
+    }
+
+    fn record_packet(&self, _: SourceClass, result: PacketResult) {
+        if result == PacketResult::RateLimited {
+            self.network.update_counts(|counts| counts.limited_packet_count += 1);
+        }
+    }
+
+    fn record_refusal(&self, _: &Request, _: &Reply) {
+        self.network.update_counts(|counts| counts.limited_request_count += 1);
+    }
+
+    async fn serve_request(&self, request: Request) -> Result<Reply, Hint> {
+        Ok(self.network.serve_request(self.name, &self.node, request).await)
+    }
+}
