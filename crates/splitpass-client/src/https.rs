@@ -22,6 +22,7 @@ use hyper_util::client::legacy::Client;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
+use scopeguard::ScopeGuard;
 use splitpass_client_core::CarrierError;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -42,7 +43,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(50);
 /// They close one that has had no request sooner.
 const MAX_UNUSED_DURATION: Duration = Duration::from_secs(2);
 /// How long a request waits for any response from its server before the idle connections are
-/// dropped, unless four times the last latency is longer. The first retry follows after 1 s.
+/// dropped, unless four times the least latency is longer. The first retry follows after 1 s.
 const SERVER_SILENCE_TIMEOUT: Duration = Duration::from_millis(750);
 /// The same if the server answers other requests. An overloaded node delays a refusal by over 1 s.
 const REQUEST_SILENCE_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -56,7 +57,8 @@ tokio::task_local! {
 /// Connections, which close when the pool and its requests are dropped.
 pub(crate) struct Pool {
     source_address: Option<IpAddr>,
-    /// For each server, the time and the latency of its last response, and the client that its requests share.
+    /// For each server, the time of its last response, and the client that its requests share
+    /// with that client's least latency. A slow response may be due to a lease or a paused process.
     ///
     /// Before a response, each request has a client of its own. hyper gives a connection to the oldest
     /// waiting request, so a login's second round would follow all obsolete copies of its first.
@@ -94,10 +96,17 @@ impl Pool {
             .unwrap_or_else(|| (Duration::ZERO, Arc::new(self.create_client())));
         let (start_time, response) = (Instant::now(), client.request(request));
         let eviction = self.evict_silent_client(&client, latency);
+        // The request may be dropped before `eviction` is due, if its call has a short timeout.
+        let cancellation = scopeguard::guard((), |()| {
+            if start_time.elapsed() >= (2 * latency).max(SERVER_SILENCE_TIMEOUT) {
+                self.evict_client(&client, start_time);
+            }
+        });
         let response = match select(response, Box::pin(eviction)).await {
             Either::Left((response, _)) => response,
             Either::Right(((), response)) => response.await,
         };
+        ScopeGuard::into_inner(cancellation);
         let body = response.map_err(|error| match describe_error(&error) {
             CarrierError(cause) if error.is_connect() => CarrierError::from_connect_failure(&cause),
             other => other,
@@ -106,8 +115,8 @@ impl Pool {
         let (now, latency) = (Instant::now(), start_time.elapsed());
         match self.clients.lock().entry(authority) {
             Entry::Occupied(mut entry) => {
-                let (response_time, last_latency, _) = entry.get_mut();
-                (*response_time, *last_latency) = (now, latency);
+                let (response_time, min_latency, _) = entry.get_mut();
+                (*response_time, *min_latency) = (now, latency.min(*min_latency));
             }
             Entry::Vacant(entry) if shared_client.is_none() => {
                 entry.insert((now, latency, client));
@@ -120,18 +129,22 @@ impl Pool {
 
     /// Drops the idle connections of `client` once a request that begins now is overdue. A firewall
     /// may have forgotten them all, and each retry would take another.
-    async fn evict_silent_client(&self, client: &Arc<HttpClient>, last_latency: Duration) {
+    async fn evict_silent_client(&self, client: &Arc<HttpClient>, min_latency: Duration) {
         let start_time = Instant::now();
         // A request that opens a connection takes three round trips.
         let [first_delay, last_delay] = [SERVER_SILENCE_TIMEOUT, REQUEST_SILENCE_TIMEOUT]
-            .map(|minimum| (4 * last_latency).clamp(minimum, CONNECT_TIMEOUT));
-        for delay in [first_delay, last_delay] {
-            sleep_until(start_time + delay).await;
-            self.clients.lock().retain(|_, (response_time, _, other)| {
-                let is_overdue = *response_time <= start_time || delay == last_delay;
-                !(is_overdue && Arc::ptr_eq(other, client))
-            });
-        }
+            .map(|minimum| (4 * min_latency).clamp(minimum, CONNECT_TIMEOUT));
+        sleep_until(start_time + first_delay).await;
+        self.evict_client(client, start_time);
+        sleep_until(start_time + last_delay).await;
+        self.evict_client(client, Instant::now());
+    }
+
+    /// Stops sharing `client`, unless its server has responded after `time`.
+    fn evict_client(&self, client: &Arc<HttpClient>, time: Instant) {
+        (self.clients.lock()).retain(|_, (response_time, _, other)| {
+            *response_time > time || !Arc::ptr_eq(other, client)
+        });
     }
 
     /// Begins a connection that the next request to the server of `url` takes, even while its
@@ -332,6 +345,31 @@ mod tests {
         let url = format!("http://{}", listener.local_addr().unwrap());
         let (pool, _streams) = fill_pool(&listener, &url, 8).await;
         timeout(Duration::from_secs(1), pool.post(&url, Vec::new(), 2)).await.unwrap_err();
+        expect_new_connection(&pool, &listener, &url).await;
+    }
+
+    #[tokio::test]
+    async fn one_slow_response_does_not_keep_silent_connections_in_the_pool() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let (pool, mut streams) = fill_pool(&listener, &url, 8).await;
+        let answer_late = async {
+            tokio::time::sleep(SERVER_SILENCE_TIMEOUT * 2 / 3).await;
+            select_all(streams.iter_mut().map(|it| Box::pin(answer_request(it, "/")))).await;
+        };
+        join(pool.post(&url, Vec::new(), 2), answer_late).await.0.unwrap();
+        timeout(Duration::from_secs(1), pool.post(&url, Vec::new(), 2)).await.unwrap_err();
+        expect_new_connection(&pool, &listener, &url).await;
+    }
+
+    #[tokio::test]
+    async fn call_with_a_short_timeout_evicts_the_silent_connections_of_a_slow_link() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let (pool, _streams) = fill_pool(&listener, &url, 8).await;
+        let latency = Duration::from_millis(500);
+        pool.clients.lock().values_mut().for_each(|entry| entry.1 = latency);
+        timeout(3 * latency, pool.post(&url, Vec::new(), 2)).await.unwrap_err();
         expect_new_connection(&pool, &listener, &url).await;
     }
 
