@@ -15,4 +15,4 @@ round trips. A build without any eviction confirmed the cause.
 
 **Test.** `requests_with_a_round_trip_of_one_second_share_a_connection` failed before the fix. It covers only an open connection. In the tester's script, all four writes now take 10 to 11 s at 1.1 s.
 
-**Not changed.** By its code, Node.js closes only idle connections, so the request's own stays. It was not run on such a link.
+**Later.** The last latency was [the wrong measure](bug-clients4-01-slow-response-disables-eviction.md), and Node.js had [a similar bug](bug-clientfix3-02-node-closes-slow-connections.md).

@@ -153,6 +153,48 @@ test("a call succeeds although all idle connections have fallen silent", async (
   assert.ok(droppedByteCount > 0, "the login took no silent connection");
 });
 
+/** Returns the URL of a link to the relay with a round trip of 900 ms, and its idle connections. */
+async function openSlowLink(context) {
+  const sockets = new Set();
+  const link = net.createServer((socket) => {
+    const upstream = net.connect(cluster.relayPort, LOOPBACK.address);
+    for (const end of [socket, upstream]) end.on("error", () => undefined);
+    sockets.add(socket.on("close", () => sockets.delete(socket) && upstream.destroy()));
+    socket.pipe(upstream).on("data", (bytes) => setTimeout(() => socket.write(bytes), 900));
+  });
+  await once(link.listen(0, LOOPBACK.address), "listening");
+  context.after(() => {
+    for (const socket of sockets) socket.destroy();
+    link.close();
+  });
+  const url = `http://${LOOPBACK.address}:${link.address().port}`;
+  const client = await createClient({ relay: url, transport: "relay" });
+  const fail = (_, index) =>
+    assert.rejects(client.login(`distant-${index}`, PASSWORD), { code: "invalid_credentials" });
+  await Promise.all(Array.from({ length: 20 }, fail));
+  // The logins' background requests must end first.
+  await sleep(1500);
+  return { url, byteCounts: new Map([...sockets].map((socket) => [socket, socket.bytesRead])) };
+}
+
+test("idle connections stay open on a slow link", async (context) => {
+  const { url, byteCounts } = await openSlowLink(context);
+  await (await createClient({ relay: url, transport: "relay" })).login("alice", PASSWORD);
+  const idleSockets = [...byteCounts.keys()].filter((it) => it.bytesRead === byteCounts.get(it));
+  assert.ok(idleSockets.length > 0, "no connection was idle");
+  assert.equal(idleSockets.filter((socket) => socket.destroyed).length, 0);
+});
+
+test("the connections of cancelled requests stay open on a slow link", async (context) => {
+  const { url, byteCounts } = await openSlowLink(context);
+  const client = await createClient({ relay: url, transport: "relay", timeoutMs: 300 });
+  await assert.rejects(client.login("alice", PASSWORD), { code: "unavailable" });
+  await sleep(2000);
+  const usedSockets = [...byteCounts.keys()].filter((it) => it.bytesRead > byteCounts.get(it));
+  assert.ok(usedSockets.length > 0, "no connection was reused");
+  assert.equal(usedSockets.filter((socket) => socket.destroyed).length, 0);
+});
+
 test("a returning device proves its priority token in the ClientHello", async (context) => {
   const storage = new Map();
   await (await createClient({ storage, transport: "datagram" })).login("alice", PASSWORD);

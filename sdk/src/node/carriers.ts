@@ -14,8 +14,10 @@ const MAX_REQUEST_COUNT = 128;
 
 /** How long a request waits before idle connections are closed. The first retry follows after 1 s. */
 const SILENCE_TIMEOUT_MS = 750;
+/** Bounds that wait on a slow link. */
+const MAX_SILENCE_TIMEOUT_MS = 10_000;
 
-/** Node.js passes a request's options to its agent, except for `signal`. */
+/** Node.js passes a request's options to its agent. */
 interface ConnectOptions extends http.RequestOptions {
   connectSignal: AbortSignal;
 }
@@ -32,7 +34,7 @@ let proxyAgent: http.Agent | undefined;
 /** By origin. An agent's `maxSockets` would not count the connections that are being opened. */
 const origins = new Map<string, { requestCount: number; waiters: Set<() => void> }>();
 
-const lastResponses = new WeakMap<Socket, { origin: string; time: number }>();
+const lastResponses = new WeakMap<Socket, { origin: string; time: number; minLatencyMs: number }>();
 
 export const carriers: Carriers = {
   async post(url, body, signal, protocol) {
@@ -44,7 +46,6 @@ export const carriers: Carriers = {
     const options = {
       method: "POST",
       agent,
-      signal,
       connectSignal: signal,
       rejectUnauthorized: false,
       ...(protocol && { ALPNProtocols: ["http/1.1", protocol] }),
@@ -54,6 +55,7 @@ export const carriers: Carriers = {
     return new Promise((resolve, reject) => {
       const request = client.request(url, options, resolve);
       evictSilentSockets(request, agent, origin);
+      destroyOnAbort(request, signal);
       request.on("error", reject).on("close", releasePermit).end(body);
     });
   },
@@ -61,22 +63,64 @@ export const carriers: Carriers = {
   openSocket: () => new UdpSocket(),
 };
 
+/** Returns four times the least latency of `socket`, because a new one takes three round trips. */
+function getResponseTimeoutMs(socket: Socket | null): number {
+  const minLatencyMs = (socket && lastResponses.get(socket)?.minLatencyMs) ?? 0;
+  return Math.min(4 * minLatencyMs, MAX_SILENCE_TIMEOUT_MS);
+}
+
+/**
+ * Ends `request` when `signal` aborts, but lets a response arrive that is not yet overdue. On a slow
+ * link, each round would otherwise close the pool's connections, and a write's authorization would
+ * expire while it opens another.
+ */
+function destroyOnAbort(request: http.ClientRequest, signal: AbortSignal): void {
+  const startTime = performance.now();
+  let timer: NodeJS.Timeout | undefined;
+  const destroyIfOverdue = () => {
+    const remainingMs = startTime + getResponseTimeoutMs(request.socket) - performance.now();
+    if (remainingMs > 0) timer = setTimeout(destroyIfOverdue, remainingMs);
+    else request.destroy(signal.reason as Error);
+  };
+  if (signal.aborted) return destroyIfOverdue();
+  signal.addEventListener("abort", destroyIfOverdue);
+  request.on("close", () => {
+    signal.removeEventListener("abort", destroyIfOverdue);
+    clearTimeout(timer);
+  });
+}
+
 /**
  * Once `request` is overdue, closes the idle connections to `origin` that have had no response since
  * it began. A firewall may have forgotten them all, and each retry would take another.
  */
 function evictSilentSockets(request: http.ClientRequest, agent: http.Agent, origin: string): void {
   const startTime = performance.now();
-  const timer = setTimeout(() => {
+  let sendTime = startTime;
+  let extensionTimer: NodeJS.Timeout | undefined;
+  const evictIfOverdue = () => {
+    const silentSockets = [];
+    let timeoutMs = MAX_SILENCE_TIMEOUT_MS;
     for (const socket of Object.values(agent.freeSockets).flatMap((sockets) => sockets ?? [])) {
       const response = lastResponses.get(socket);
-      if (response?.origin === origin && response.time <= startTime) socket.destroy();
+      if (response?.origin !== origin || response.time > startTime) continue;
+      silentSockets.push(socket);
+      timeoutMs = Math.min(timeoutMs, getResponseTimeoutMs(socket));
     }
-  }, SILENCE_TIMEOUT_MS);
+    const remainingMs = startTime + timeoutMs - performance.now();
+    // This timer outlasts a cancelled request, whose call may have a shorter timeout.
+    if (remainingMs > 0) extensionTimer = setTimeout(evictIfOverdue, remainingMs).unref();
+    else for (const socket of silentSockets) socket.destroy();
+  };
+  const timer = setTimeout(evictIfOverdue, SILENCE_TIMEOUT_MS);
+  request.on("finish", () => (sendTime = performance.now()));
   request.on("close", () => clearTimeout(timer));
   request.on("response", ({ socket }) => {
     clearTimeout(timer);
-    lastResponses.set(socket, { origin, time: performance.now() });
+    clearTimeout(extensionTimer);
+    const [time, previous] = [performance.now(), lastResponses.get(socket)];
+    const minLatencyMs = Math.min(time - sendTime, previous?.minLatencyMs ?? Infinity);
+    lastResponses.set(socket, { origin, time, minLatencyMs });
   });
 }
 
