@@ -12,4 +12,4 @@ store the credential with the confirmations for a silent peer, and the node asks
 
 **Test.** `logins_beside_two_operators_without_peers_leave_them_few_evaluations_and_none_after_healing` got `throttled` before the fix. The reproduction no longer shows the bug.
 
-**Left.** `show-attempts` does not list residual evaluations, although its `has_capacity` includes them.
+**Found later.** [`show-attempts` omitted the evaluations](bug-show-attempts-omits-evaluations.md), and [claims through a relay still added them](bug-core4-01-claims-leave-residual-evaluations.md).

@@ -140,11 +140,14 @@ impl Login {
     /// Frees what the login holds at each operator, and keeps a proof for those that do not answer.
     async fn clean_up(mut self, certified: Option<Certified<Statement>>) {
         let is_certified = certified.is_some();
+        let relayed = self.exchange.driver.scheduler.list_operators(|it| it.awaits_only_relay());
         self.free_capacity(certified).await;
         let Some(task) = self.save_proof() else { return };
         task.await;
-        // After a success, three peers can vouch for the attempt.
-        if !is_certified {
+        // After a success, three peers can vouch for the attempt. An operator that cannot reach them
+        // keeps a residual evaluation, and only its refusal to evaluate without a claim limits those.
+        let claimed = self.state.list_offers(|offer| matches!(offer.stage, Stage::Claimed));
+        if !is_certified || claimed.iter().any(|it| relayed.contains(it)) {
             deliver_proofs(&mut self.exchange.operation).await;
         }
     }

@@ -133,6 +133,30 @@ fn claimed_evaluation_that_misses_the_relay_responses_is_confirmed_by_the_token(
     }
 }
 
+/// Their reservations need no sync, so they precede the others' evaluations and are claimed.
+#[test]
+fn logins_of_new_devices_do_not_fill_the_limit_at_slow_operators_without_peers() {
+    let fixture = Fixture::new(0);
+    fixture.set_round_trips([10; 5]);
+    for (operator, latency_ms) in (1..=5).zip([2, 2, 2, 60, 60]) {
+        fixture.get_disk(get_name(operator)).set_sync_latency(latency_ms * MILLISECOND);
+    }
+    fixture.partition(&[4, 5].map(get_name));
+    let create_client = || fixture.create_routed_client(Udp::Absent, Some(RelayBehavior::Honest));
+    for _ in 0..fixture.get_cluster().get_settings().guess_limit + 2 {
+        fixture.measure_login(&create_client());
+        fixture.advance_time(SECOND / 2);
+    }
+    fixture.advance_time(4 * SECOND);
+    let account = splitpass_protocol::AccountId::derive(fixture.get_cluster().get_id(), USERNAME);
+    for operator in [4, 5] {
+        let report = fixture.get_node(get_name(operator)).report_attempts(&account).unwrap();
+        assert_eq!(report.attempts.len(), 3, "operator {operator}");
+    }
+    fixture.crash(get_name(1));
+    fixture.measure_login(&create_client());
+}
+
 /// Operators 3 to 5 are down when the login begins, and its relay forges `hint`.
 #[track_caller]
 fn assert_login_after_restart(seed: u64, hint: Hint, restarted_operators: &[u8]) {
