@@ -39,7 +39,10 @@ Making the two holders give the update up fails too: with the signer they are th
 
 ## It mints priority tokens (open)
 
-Every operator has the key, so that a device needs one token and a node checks it with one decryption. No fix was built, because each costs honest devices more than it protects them:
+Every operator has the key, so that a device needs one token and a node checks it with one decryption. Each fix costs honest devices more than it protects them.
+
+**Attempt, not kept.** With a key per operator, the expected failure passed. On the real programs, the command line's client then stored no token after a login, so no device would have had priority.
+The other two fixes were only reasoned about.
 
 | Fix | Why it is worse |
 |---|---|
