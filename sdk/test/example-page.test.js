@@ -235,6 +235,45 @@ test("a page that closes during sign-up shows the code at each login until it is
   assert.match(await submitForm(page, "Reset password", fields), /^Your password is reset/);
 });
 
+test("a login that returns a code shows it although the back end fails", async () => {
+  const failures = [
+    (route) => route.abort(),
+    (route) => route.fulfill({ status: 401, json: { message: "the challenge has expired" } }),
+  ];
+  for (const [index, handleLogin] of failures.entries()) {
+    const page = await signUp(`maya${index}`);
+    const code = await getCode(page);
+    await submitForm(page, "Log out");
+    await page.route("**/api/login", handleLogin, { times: 1 });
+    const message = await logIn(page, `maya${index}`, PASSWORD);
+    assert.equal(await getCode(page), code);
+    assert.ok(await page.locator("#recovery-code").isVisible());
+    assert.match(message, /Save the recovery code first/);
+  }
+});
+
+test("a note is reported as saved after the browser has repeated its request", async () => {
+  const page = await signUp("milo");
+  const repeatRequest = async (route) => {
+    await route.fetch();
+    await route.continue();
+  };
+  await page.route("**/api/note", repeatRequest, { times: 1 });
+  assert.match(await submitForm(page, "Save", { "Private note": "first" }), /^Saved/);
+  await page.route("**/api/note", (route) => route.continue({ postData: "altered" }));
+  assert.match(await submitForm(page, "Save", { "Private note": "second" }), /^X-Mac does not/);
+});
+
+test("a login works after a logout from a page that could not load its configuration", async () => {
+  const page = await signUp("mona");
+  await page.route("**/api/config", (route) => route.abort(), { times: 1 });
+  await page.reload();
+  await page.getByRole("heading", { name: "Your session cannot be checked" }).waitFor();
+  assert.equal(await submitForm(page, "Log out"), "You are logged out.");
+  assert.equal(await logIn(page, "mona", PASSWORD), LOGGED_IN);
+  assert.deepEqual(page.errors, []);
+});
+
 test("the page shows no false state offline or without a quorum", async () => {
   const page = await signUp("nina");
   await page.context().setOffline(true);

@@ -29,13 +29,17 @@ async function ignoreIfOutdated(request) {
   return request;
 }
 
+async function loadClient() {
+  client ??= await Client.create({
+    ...(await callApi("GET", "/api/config")),
+    timeoutMs: 5000,
+    onReply: (reply) => notifySidePanel("reply", reply),
+  });
+}
+
 async function loadSession() {
   try {
-    client ??= await Client.create({
-      ...(await callApi("GET", "/api/config")),
-      timeoutMs: 5000,
-      onReply: (reply) => notifySidePanel("reply", reply),
-    });
+    await loadClient();
     const unsaved = JSON.parse(sessionStorage.getItem("unsaved-code"));
     showAccount(await ignoreIfOutdated(callApi("GET", "/api/session")));
     // A reset ends the session, so the code of this session's login is still the account's.
@@ -49,7 +53,8 @@ async function loadSession() {
 }
 
 /** Returns `false`, and starts no session, if the user has logged out since the submission. */
-async function logIn({ username, logoutCount }, password, options) {
+async function logIn(fields, password, options) {
+  const { username, logoutCount } = fields;
   const startTime = performance.now();
   notifySidePanel("start");
   const challenge = await callApi("POST", "/api/challenge");
@@ -59,6 +64,8 @@ async function logIn({ username, logoutCount }, password, options) {
     ...options,
   });
   const { token, proof, sessionKey, operators, recoveryCode } = login;
+  // No later login may return the code, so `submitForm` shows it if the back end fails.
+  fields.unconfirmedCode = recoveryCode;
   const session = await startSession({ username, token, proof }, sessionKey, logoutCount);
   if (!session) return false;
   notifySidePanel("login", { operators, durationMs: performance.now() - startTime });
@@ -84,6 +91,14 @@ async function logInAfterWrite(fields, { recoveryCode }, message) {
   }
   if (!isLoggedIn) throw new ApiError(`${message} Log in with the new password`);
   return message;
+}
+
+async function saveNote(subject, note) {
+  await callAuthenticatedApi("PUT", "/api/note", subject, note).catch(async (error) => {
+    // A browser may repeat a request whose response was lost, and the back end refuses a replay.
+    const session = error.status === 403 ? await callApi("GET", "/api/session") : null;
+    if (session?.subject !== subject || session.note !== note) throw error;
+  });
 }
 
 /** Each form's action. It returns the message for its success. */
@@ -114,7 +129,7 @@ const actions = {
   },
   async "note-form"({ note }) {
     if (!account) throw new OutdatedResult();
-    await ignoreIfOutdated(callAuthenticatedApi("PUT", "/api/note", account.subject, note));
+    await ignoreIfOutdated(saveNote(account.subject, note));
     account.note = note;
     if (getElement("note").value !== note) return "Saved. Your later edits are not saved yet.";
     return "Saved. The application verified the request's MAC.";
@@ -179,6 +194,8 @@ async function submitForm(form) {
   if (account === null && form.id !== "recovery-form") showRecoveryCode();
   try {
     if (!isLogout) fields.logoutCount = await getLogoutCount();
+    // A logout from the retry form leads to the other forms without `loadSession`.
+    if (account === null) await loadClient();
     showMessages({ status: await actions[form.id](fields) });
   } catch (error) {
     if (error instanceof OutdatedResult) return;
@@ -188,7 +205,12 @@ async function submitForm(form) {
     if (error.code === "throttled" && form.id === "log-in-form") {
       getElement("log-in-recovery").hidden = false;
     }
-    showMessages({ error: describeError(error, form) });
+    let message = describeError(error, form);
+    if (fields.unconfirmedCode && (await getLogoutCount()) === fields.logoutCount && !account) {
+      if (getElement("recovery").hidden) showRecoveryCode(fields.username, fields.unconfirmedCode);
+      message += " Save the recovery code first, because it may not be shown again.";
+    }
+    showMessages({ error: message });
   } finally {
     if (busyForm === form) busyForm = undefined;
     form.ariaBusy = null;
@@ -266,7 +288,7 @@ main.addEventListener("submit", (event) => {
 // Opens the connections to the operators while the user types the password.
 for (const type of ["focusin", "input"]) {
   main.addEventListener(type, ({ target }) => {
-    if (target.type === "password") client.preconnect(target.form.elements.username.value);
+    if (target.type === "password") client?.preconnect(target.form.elements.username.value);
   });
 }
 tabs.onmessage = async ({ data: { subject, savedCode } }) => {
