@@ -328,7 +328,10 @@ impl Login {
             self.exchange.operation.client.spawn(task);
         }
         match key_change {
-            Some(KeyChange::Rotate) => self.state.owner_keys.rotate_right(1),
+            Some(KeyChange::Rotate) => {
+                self.state.owner_keys.rotate_right(1);
+                self.state.key_rotation_count += 1;
+            }
             Some(KeyChange::Discard) => drop(self.state.owner_keys.pop()),
             None => {}
         }

@@ -22,6 +22,8 @@ pub(super) struct State {
     pub is_timestamp_fresh: bool,
     /// The next context uses the last. The others are tried if the login is throttled.
     pub owner_keys: Vec<PublicSigningKey>,
+    /// How often `owner_keys` has been rotated.
+    pub key_rotation_count: usize,
     /// Whether a rejection waits for silent operators until the timeout.
     pub requires_all_answers: bool,
     /// The operators that all members of a rejection report as silent, once they were asked.
@@ -143,6 +145,7 @@ impl State {
             context,
             is_timestamp_fresh: true,
             owner_keys: Vec::new(),
+            key_rotation_count: 0,
             requires_all_answers: false,
             outages: None,
             awaited_operator: None,

@@ -138,7 +138,9 @@ fn select_stall_action(state: &State, now: Duration) -> Action {
         state.list_operators(|it| state.is_opened && it.may_hold_capacity && is_unreachable(it));
     let awaits_holder = has_quorum_without(state, unable - holders);
     let key_change = match compute_retry_delay(state, OperatorState::get_current_reply, 0) {
-        _ if has_quorum_without(state, unable) => None,
+        _ if has_quorum_without(state, unable) => {
+            should_try_next_key(state, unable, now).then_some(KeyChange::Rotate)
+        }
         // Either the key or an operator is out of date. The retry syncs, with the next key.
         None => state.has_disagreement.then_some(KeyChange::Rotate),
         Some(_) if awaits_holder => Some(KeyChange::Rotate),
@@ -147,6 +149,24 @@ fn select_stall_action(state: &State, now: Duration) -> Action {
     };
     let key_change = key_change.filter(|_| state.owner_keys.len() > 1);
     Action::BackOff { release: list_releasable(state, now), key_change }
+}
+
+/// Returns whether an operator throttles the key, and a quorum without `unable` needs one that refuses
+/// or has been silent for [`REQUEST_TIMEOUT`], or the version tags differ.
+///
+/// Each other key gets one such turn, because a new context discards a slow operator's answer.
+fn should_try_next_key(state: &State, unable: OperatorSet, now: Duration) -> bool {
+    let is_throttling =
+        |it: &OperatorState| matches!(it.get_current_reply(), Some(Reply::Throttled { .. }));
+    let excluded = OperatorSet::from_fn(|operator| {
+        let own = state.get_operator(operator);
+        unable.contains(operator)
+            || own.get_current_reply().is_some_and(|reply| reply != Reply::Accepted)
+            || own.last_carrier_time.is_some_and(|time| now >= time + REQUEST_TIMEOUT)
+    });
+    state.key_rotation_count + 1 < state.owner_keys.len()
+        && state.operators.iter().any(is_throttling)
+        && (state.has_disagreement || !has_quorum_without(state, excluded))
 }
 
 fn select_retry(state: &State, now: Duration) -> Retry {

@@ -12,6 +12,7 @@ mod liars;
 mod lifecycle;
 mod login;
 mod outdated_documents;
+mod owner_keys;
 mod precedence;
 mod recovery_codes;
 mod revocation;

@@ -1,0 +1,88 @@
+//! A login reaches its valid owner key, although the operators that admit any key are no quorum.
+
+use splitpass_crypto::{Digest, SigningKey};
+use splitpass_protocol::message::{Refusal, StartResponse};
+
+use super::*;
+
+/// The open part of the default limit, in a cluster without `admit` tickets.
+const OPEN_ENTRY_COUNT: usize = 8;
+
+/// Fills the open part of the limit at operators 1 to 3. Returns a device whose first key is
+/// obsolete, and whose second key is valid.
+fn fill_open_part(fixture: &Fixture) -> DeviceState {
+    let mut device = DeviceState::default();
+    fixture.log_in_with(&fixture.client, PASSWORD, Some(&mut device)).0.unwrap();
+    fixture.block_on(fixture.client.wait_until_idle());
+    let guesser = fixture.create_client_through(&[1, 2, 3]);
+    for index in 0..OPEN_ENTRY_COUNT {
+        let result = fixture.log_in_with(&guesser, &format!("wrong {index}"), None).0;
+        assert_eq!(result.err(), Some(ClientError::InvalidCredentials));
+    }
+    let result = fixture.log_in_with(&guesser, PASSWORD, None).0;
+    assert!(matches!(result, Err(ClientError::Throttled { .. })), "{result:?}");
+    let device_key = Some(SigningKey::from_seed(&[1; 32]));
+    DeviceState { device_key, pending_device_key: device.device_key, ..Default::default() }
+}
+
+#[test]
+fn login_tries_its_next_key_beside_a_silent_operator() {
+    let fixture = Fixture::new(1);
+    let mut device = fill_open_part(&fixture);
+    fixture.delay_requests(|operator, _| delay_if(operator == 1, NEVER));
+    let (result, duration) = fixture.log_in_with(&fixture.client, PASSWORD, Some(&mut device));
+    assert_eq!(result.err(), None);
+    assert!(duration < 4 * SECOND, "{duration:?}");
+}
+
+#[test]
+fn login_tries_its_next_key_beside_an_operator_that_refuses() {
+    for refusal in [Refusal::NotReady("rebuilding".to_owned()), Refusal::Overloaded, Refusal::Busy]
+    {
+        let fixture = Fixture::new(2);
+        let (mut device, result) = (fill_open_part(&fixture), Err(refusal.clone()));
+        fixture.edit_replies(move |operator, reply| {
+            if operator == 1 {
+                reply.result.clone_from(&result);
+            }
+        });
+        let result = fixture.log_in_with(&fixture.client, PASSWORD, Some(&mut device)).0;
+        assert_eq!(result.err(), None, "{refusal:?}");
+    }
+}
+
+#[test]
+fn login_tries_its_next_key_beside_an_operator_that_accepts_under_another_tag() {
+    let fixture = Fixture::new(4);
+    let mut device = fill_open_part(&fixture);
+    fixture.edit_replies(|operator, reply| {
+        if operator == 1 {
+            let (version_tag, epochs) = (Digest([1; 32]), Default::default());
+            let response = StartResponse { version_tag, epochs, evaluation: None };
+            reply.result = Ok(Response::Start(Box::new(response)));
+        }
+    });
+    assert_eq!(fixture.log_in_with(&fixture.client, PASSWORD, Some(&mut device)).0.err(), None);
+}
+
+/// Each change of the key discards the answers that are on their way.
+#[test]
+fn login_without_a_valid_key_still_succeeds_through_a_distant_operator() {
+    for delay_ms in [300, 900, 1500, 2000] {
+        let fixture = Fixture::new(3);
+        let guesser = fixture.create_client_through(&[1, 2, 3]);
+        let other_guesser = fixture.create_client_through(&[2, 3, 4]);
+        for (index, client) in
+            [&guesser, &other_guesser].repeat(OPEN_ENTRY_COUNT / 2).into_iter().enumerate()
+        {
+            let result = fixture.log_in_with(client, &format!("wrong {index}"), None).0;
+            assert_eq!(result.err(), Some(ClientError::InvalidCredentials));
+        }
+        let [device_key, pending_device_key] =
+            [1, 2].map(|byte| Some(SigningKey::from_seed(&[byte; 32])));
+        let mut device = DeviceState { device_key, pending_device_key, ..Default::default() };
+        fixture.network.set_client_delay(OperatorIndex::ALL[0], SECOND * delay_ms / 2000);
+        let result = fixture.log_in_with(&fixture.client, PASSWORD, Some(&mut device)).0;
+        assert_eq!(result.err(), None, "delay_ms = {delay_ms}");
+    }
+}
