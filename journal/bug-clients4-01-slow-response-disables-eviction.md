@@ -14,3 +14,5 @@ So the pool stayed, and no response came to correct the latency.
 **Tests.** `one_slow_response_does_not_keep_silent_connections_in_the_pool` and `call_with_a_short_timeout_evicts_the_silent_connections_of_a_slow_link` failed before the fix.
 
 **Wrong guess.** The least latency and a bound of 7.5 s seemed enough, but a call's timeout can be shorter than any bound.
+
+**Rerun.** In the tester's script, the first call now succeeds in 0.3 s. With 0.4.0, eight calls failed.

@@ -17,3 +17,5 @@ at a round trip of 2 s. At 2.5 s it now times out, and it succeeded before.
 **Wrong guesses.** The first tests passed without the fix: a cluster without `admit` tickets has eight open entries, not six. A last turn back to the first key only delayed the login.
 
 **Left.** A device with more than ten keys, or whose key an outdated save has removed, tries those only after `throttled` before its timeout. By reading, that does not happen beside such an operator.
+
+**Rerun.** With the real programs, all 18 logins of the tester's script succeed beside a paused operator, and beside a rebuilding one.
