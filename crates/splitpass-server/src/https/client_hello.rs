@@ -1,9 +1,10 @@
 //! Reads the proof of a priority token from a ClientHello, and leaves the bytes to the handshake.
 
 use std::io::{self, ErrorKind};
-use std::os::fd::AsFd as _;
+use std::os::fd::AsFd;
 
 use mio::net::TcpStream;
+use rustix::net::{RecvFlags, recv};
 use rustls::server::Acceptor;
 use splitpass_node::admission::REQUEST_LIFETIME;
 use splitpass_protocol::transport::PRIORITY_PROTOCOL_PREFIX;
@@ -13,9 +14,9 @@ use tokio::io::Interest;
 const MAX_HELLO_BYTES: usize = 4096;
 
 /// Returns the ALPN name with the proof. Fails with `WouldBlock` while the ClientHello is incomplete.
-pub(super) fn peek_protocol(socket: &TcpStream) -> io::Result<Option<Vec<u8>>> {
+pub(super) fn peek_protocol(socket: &impl AsFd) -> io::Result<Option<Vec<u8>>> {
     let (mut bytes, mut acceptor) = ([0; MAX_HELLO_BYTES], Acceptor::default());
-    let length = socket.peek(&mut bytes)?;
+    let (length, _) = recv(socket, &mut bytes[..], RecvFlags::PEEK)?;
     acceptor.read_tls(&mut &bytes[..length])?;
     match acceptor.accept() {
         Ok(Some(accepted)) => Ok((accepted.client_hello().alpn().into_iter().flatten())
@@ -26,22 +27,24 @@ pub(super) fn peek_protocol(socket: &TcpStream) -> io::Result<Option<Vec<u8>>> {
     }
 }
 
-/// As [`peek_protocol`], and waits up to [`REQUEST_LIFETIME`] for the ClientHello.
-pub(super) async fn wait_for_protocol(socket: &TcpStream) -> Option<Vec<u8>> {
-    // A duplicate descriptor, so that the handshake can register `socket` again.
-    let duplicate = socket.as_fd().try_clone_to_owned().ok()?;
-    let registration = tokio::net::TcpStream::from_std(duplicate.into()).ok()?;
+/// As [`peek_protocol`], and waits up to [`REQUEST_LIFETIME`] for the ClientHello. Returns `socket`
+/// unregistered, so that the handshake can register it again.
+pub(super) async fn wait_for_protocol(
+    socket: TcpStream,
+) -> io::Result<(TcpStream, Option<Vec<u8>>)> {
+    let socket = tokio::net::TcpStream::from_std(socket.into())?;
     let read_protocol = async {
         loop {
             // Readiness is never cleared after the client's end of the stream.
-            let is_closed = registration.ready(Interest::READABLE).await?.is_read_closed();
-            match registration.try_io(Interest::READABLE, || peek_protocol(socket)) {
+            let is_closed = socket.ready(Interest::READABLE).await?.is_read_closed();
+            match socket.try_io(Interest::READABLE, || peek_protocol(&socket)) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock && !is_closed => {}
                 result => return result,
             }
         }
     };
-    tokio::time::timeout(REQUEST_LIFETIME, read_protocol).await.ok()?.ok()?
+    let result = tokio::time::timeout(REQUEST_LIFETIME, read_protocol).await;
+    Ok((TcpStream::from_std(socket.into_std()?), result.ok().and_then(Result::ok).flatten()))
 }
 
 #[cfg(test)]
@@ -77,15 +80,32 @@ mod tests {
     #[tokio::test]
     async fn client_hello_that_arrives_in_parts_is_read_and_not_consumed() {
         let (socket, mut client, hello) = open_connection();
+        let duplicate = TcpStream::from_std(socket.as_fd().try_clone_to_owned().unwrap().into());
         let send_parts = async {
             for part in hello.chunks(hello.len() / 3) {
-                assert_eq!(peek_protocol(&socket).unwrap_err().kind(), ErrorKind::WouldBlock);
+                assert_eq!(peek_protocol(&duplicate).unwrap_err().kind(), ErrorKind::WouldBlock);
                 client.write_all(part).unwrap();
                 tokio::task::yield_now().await;
             }
         };
-        assert_eq!(tokio::join!(wait_for_protocol(&socket), send_parts).0.unwrap(), PROTOCOL);
+        let (socket, protocol) = tokio::join!(wait_for_protocol(socket), send_parts).0.unwrap();
+        assert_eq!(protocol.unwrap(), PROTOCOL);
         assert_eq!(socket.peek(&mut [0; MAX_HELLO_BYTES]).unwrap(), hello.len());
+        tokio::net::TcpStream::from_std(socket.into()).expect("the socket can be registered again");
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn wait_holds_no_second_descriptor() {
+        let (socket, mut client, hello) = open_connection();
+        client.write_all(&hello[..100]).unwrap();
+        let path = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&socket));
+        let target = std::fs::read_link(path).unwrap();
+        let mut wait = std::pin::pin!(wait_for_protocol(socket));
+        assert!(futures::FutureExt::now_or_never(wait.as_mut()).is_none());
+        let entries = std::fs::read_dir("/proc/self/fd").unwrap().flatten();
+        let targets = entries.filter_map(|entry| std::fs::read_link(entry.path()).ok());
+        assert_eq!(targets.filter(|it| *it == target).count(), 1);
     }
 
     #[tokio::test]
@@ -97,7 +117,7 @@ mod tests {
             if is_closed {
                 client.shutdown(Shutdown::Write).unwrap();
             }
-            assert_eq!(wait_for_protocol(&socket).await, None);
+            assert_eq!(wait_for_protocol(socket).await.unwrap().1, None);
         }
     }
 }

@@ -117,8 +117,11 @@ impl Accepted {
             Some(Err(error)) if error.kind() == ErrorKind::WouldBlock => {
                 let server = Arc::clone(server);
                 tokio::spawn(async move {
-                    let protocol = wait_for_protocol(&self.socket).await;
-                    self.enqueue_handshake(&server, address, rank, protocol, source_permit);
+                    let Ok((socket, protocol)) = wait_for_protocol(self.socket).await else {
+                        return server.metrics.record_connection(ConnectionResult::Shed);
+                    };
+                    let connection = Self { socket, permit: self.permit };
+                    connection.enqueue_handshake(&server, address, rank, protocol, source_permit);
                 });
             }
             result => {
