@@ -20,6 +20,17 @@ So the model does not reproduce the failures. But the p99 is up to 753 ms for 10
 None keeps every second within 300 ms, so none was kept. The first and the last might pass the test below, which looks at two seconds only. But the first worsens users' odds against
 bots, and the last refuses all clients that have only HTTPS.
 
-**Not examined.** A client process that is itself saturated, which the model lacks. Real processes were not rerun.
+**A saturated client process**, which the model lacks. One Node.js process on one core of a busy machine began 46 logins/s, 70% of what it had just managed. Three real nodes were paused for 6 s.
+The attempt was a limit of 32 concurrent logins, in the caller. The runs alternated, and each had 1,564 logins.
+
+| Limit | Failed logins | Median duration before the pause | 18 to 24 s after it |
+|---|---|---|---|
+| None | 24 | 0.02 s | 7.7 s |
+| 32 | 0 | 0.6 s | 4.2 s |
+| None | 293 | 1.6 s | 26 s |
+| 32 | 0 | 2.1 s | 5.2 s |
+
+The machine's other load varied, so the runs compare poorly. The limit avoided the failures, but the queue still had not drained. It was not added to the package: beside a silent operator
+a wrong password takes the whole timeout, so 32 of those would stop all other logins of the process. An application can set such a limit itself.
 
 **Test.** `service_is_normal_within_two_seconds_of_an_overload_by_logins_that_retry` is expected to fail.

@@ -10,8 +10,18 @@ hints in datagrams or rate limits.
 | Forged hints | Random relays forge each kind of hint. With `--ingress-faults`, 5%, 30% or all of the datagrams also get a random hint, beside their reply. |
 | Rate limits | With `--ingress-faults`, packets pass the production admission, and floods of up to 2 s exhaust the default limits at one to five operators. Limits on connections and shedding are absent. |
 
-That option leaves the default scenarios' random draws unchanged, and the checker got no excuse for it. Of its seeds 0 to 999, 996 passed, and four broke only availability. CI runs only six, in
+That option leaves the default scenarios' random draws unchanged, and the checker got no excuse for it. CI runs only six of its seeds, in
 `forged_hints_and_rate_limits_violate_no_promise`, which also requires that hints were forged and that both kinds of refusal occurred.
+
+**Sweep with that option.** On the nodes and clients of 0.4.0, 996 of the seeds 0 to 999 passed. The other four broke only availability, so such a sweep is not yet free of failures.
+
+| Seeds | Result | Explanation |
+|---|---|---|
+| 494, 513 | A login with a timeout of 3 s was `unavailable`. | Operators refused it for its rate. The checker knows no such refusal, and a flood lasts up to 2 s. |
+| 384 | A change through exactly three operators was `unavailable`. One's last answer was the hint `RateLimited`, and every datagram got a forged hint. | Not found |
+| 592 | A new device's login through three operators was `throttled`, at L = 6. | Not found |
+
+Later fixes changed the random draws, and 384 and 592 then passed. That does not show that their causes are gone.
 
 No random scenario loses three disks at once, so only the directed tests in `recovery::shares::copies` depend on a copy.
 
