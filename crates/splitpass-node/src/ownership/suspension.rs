@@ -3,17 +3,14 @@
 //! Both make the wall clock jump against the monotonic clock, but attempts may age only over the first.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use futures::future::join_all;
 use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::cluster::NodeAddress;
 
+use super::heartbeat::HEARTBEAT_TIMEOUT;
 use super::{PeerRequest, PeerResponse, call};
 use crate::Node;
-
-/// The node evaluates nothing meanwhile, and each peer has just answered a heartbeat.
-const REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// After a jump of the wall clock to `wall_offset`, asks `peers` whether that time has passed for them.
 pub(super) async fn detect_suspension(
@@ -26,7 +23,7 @@ pub(super) async fn detect_suspension(
         return;
     }
     let fetch_clock = |(operator, address)| async move {
-        match call(node, operator, address, PeerRequest::GetSteadyClock, REQUEST_TIMEOUT).await {
+        match call(node, operator, address, PeerRequest::GetSteadyClock, HEARTBEAT_TIMEOUT).await {
             Ok(PeerResponse::SteadyClock(clock)) => Some(clock),
             _ => None,
         }

@@ -112,3 +112,22 @@ fn downtime_counts_at_a_round_trip_of_600_ms() {
         assert_eq!(simulation.get_node(get_name(1)).count_attempts(&account), Ok(0));
     });
 }
+
+#[test]
+fn suspension_counts_at_a_round_trip_of_600_ms() {
+    let simulation = &start_with_account(14);
+    simulation.block_on(async {
+        exhaust_guesses(simulation, &[1, 2, 3]).await;
+        let delay = 3 * SECOND / 10;
+        simulation.network.set_conditions(splitpass_sim::NetworkConditions {
+            minimum_delay: delay,
+            maximum_delay: delay,
+            ..Default::default()
+        });
+        simulation.suspend(get_name(1), 62 * MINUTE).await;
+        simulation.sleep(MINUTE).await;
+        let account =
+            splitpass_protocol::AccountId::derive(simulation.get_cluster().get_id(), USERNAME);
+        assert_eq!(simulation.get_node(get_name(1)).count_attempts(&account), Ok(0));
+    });
+}
