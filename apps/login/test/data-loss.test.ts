@@ -22,8 +22,8 @@ const LOST_PASSWORD = "a password that is lost";
 const deployment = new Deployment();
 /** Each has a session and tokens under its last, lost password. */
 let victims: Record<"link" | "code" | "twice", User & { agent: UserAgent; tokens: Tokens }>;
-/** Each has changed its password and logged out. Only the first one's change is lost. */
-let loggedOutUsers: Record<"lost" | "kept", User>;
+/** Each has changed its password and logged out. Only the last one's change survives the loss. */
+let loggedOutUsers: Record<"lost" | "overlap" | "kept", User>;
 /** Operators 1 to 3 have signed the stored token of each one's password, which survives the loss. */
 let dormantUsers: Record<"rotation" | "replacement", User>;
 
@@ -94,10 +94,15 @@ before(async () => {
   const createUser = () => deployment.createUser();
   const [link, code, twice] = [await createUser(), await createUser(), await createUser()];
   const [lost, kept] = [await createUser(), await changePasswordAndLogOut(await createUser())];
+  const overlap = await createUser();
   dormantUsers = { rotation: await createDormantUser(), replacement: await createDormantUser() };
   await cluster.waitForReplication();
   await cluster.stopOperators(4, 5);
-  loggedOutUsers = { lost: await changePasswordAndLogOut(lost), kept };
+  loggedOutUsers = {
+    lost: await changePasswordAndLogOut(lost),
+    overlap: await changePasswordAndLogOut(overlap),
+    kept,
+  };
   victims = {
     link: await changePassword(link, 1),
     code: await changePassword(code, 1),
@@ -151,6 +156,23 @@ it("takes a reset by code with the lost generation for a new password, without a
   for (let index = 0; index < 2; index++) {
     await deployment.logIn({ ...user, password: NEW_PASSWORD });
     assert.equal(await readCodeSerial(user), codeSerial + 1);
+  }
+});
+
+it("records a password with the lost generation once for overlapping logins", async () => {
+  const user = loggedOutUsers.overlap;
+  const [client, codeSerial] = [await deployment.createClient(), await readCodeSerial(user)];
+  const username = await deployment.getUsername(user.email);
+  await client.reset(username, user.recoveryCode, NEW_PASSWORD);
+  const logins = [];
+  for (let index = 0; index < 3; index++) {
+    const proof = await deployment.prove(username, NEW_PASSWORD);
+    logins.push({ agent: new UserAgent(deployment), proof });
+  }
+  await Promise.all(logins.map(({ agent, proof }) => agent.post("login", proof)));
+  assert.equal(await readCodeSerial(user), codeSerial + 1);
+  for (const { agent } of logins) {
+    assert.equal((await agent.navigate("/account")).page?.name, "account");
   }
 });
 

@@ -49,32 +49,33 @@ async function findEarlierToken(
 }
 
 /**
- * Returns the generation that is recorded for `username`, if its password is lost and is not that of
- * the verified login. It may ask the operators, so call it outside a transaction.
+ * Returns the row of `username`, if its recorded password is lost and is not that of the verified
+ * login. It may ask the operators, so call it outside a transaction. The result holds only while the
+ * account has that `session_epoch`, which each recorded password increments.
  */
-export async function findLostGeneration(
+export async function findLostPassword(
   { cluster, database }: Service,
   username: string,
   { token, claims }: { token: Token; claims: Claims },
-): Promise<number | undefined> {
+): Promise<Pick<AccountRow, "session_epoch"> | undefined> {
   const checkToken = (checked: Token) =>
     cluster.verifier.isCurrent(checked).catch(() => {
       throw new ApiError("unavailable");
     });
   const row = await database
     .selectFrom("accounts")
-    .select(["id", "generation"])
+    .select(["id", "generation", "session_epoch"])
     .where("username", "=", username)
     .executeTakeFirst();
   if (!row || claims.gen > row.generation) return undefined;
   // The row was recorded before this check, which no later password would pass.
-  if (claims.gen < row.generation) return (await checkToken(token)) ? row.generation : undefined;
+  if (claims.gen < row.generation) return (await checkToken(token)) ? row : undefined;
 
   const lossTime = getLossTime(claims);
   if (lossTime === undefined) return undefined;
   const earlierToken = await findEarlierToken(database, row, lossTime);
   const isLost = earlierToken && !(await checkToken(earlierToken)) && (await checkToken(token));
-  return isLost ? row.generation : undefined;
+  return isLost ? row : undefined;
 }
 
 /** Returns whether the login's password is from a reset by ticket that may repeat a lost generation. */

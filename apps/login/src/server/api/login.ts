@@ -15,7 +15,7 @@ import { finishMigration } from "../cleanup.js";
 import { type EventType, recordEvent } from "../events.js";
 import type { Link } from "../links.js";
 import { logError } from "../log.js";
-import { findLostGeneration, isResetAfterLoss, savePasswordLogin } from "../lost-passwords.js";
+import { findLostPassword, isResetAfterLoss, savePasswordLogin } from "../lost-passwords.js";
 import type { Service, Transaction } from "../service.js";
 import { getSource } from "../source.js";
 import { addressSchema, type ApiRouter, linkTokenSchema, loginProofSchema } from "./router.js";
@@ -98,30 +98,36 @@ export function addLoginRoutes(api: ApiRouter, service: Service): void {
 
   api.addRoute("login", loginSchema, async (body, request, response) => {
     const { token, claims } = await cluster.verifier.verify(body);
-    const lostGeneration = await findLostGeneration(service, body.username, { token, claims });
     let linkPurpose: LinkPurpose | undefined;
-    const session = await admitAccount(request, body.username, async (transaction, row) => {
-      const { addEvent, links, sessions } = transaction;
-      const claim = body.link ? await links.claim(request, body.link) : undefined;
-      if (claim && claim.account.id !== row.id) throw new ApiError("invalid_link");
+    /** Changes nothing if a concurrent request outdates the result of `findLostPassword`. */
+    const tryStartSession = async () => {
+      const lostPassword = await findLostPassword(service, body.username, { token, claims });
+      return admitAccount(request, body.username, async (transaction, row) => {
+        if (lostPassword && lostPassword.session_epoch !== row.session_epoch) return undefined;
+        const { addEvent, links, sessions } = transaction;
+        const claim = body.link ? await links.claim(request, body.link) : undefined;
+        if (claim && claim.account.id !== row.id) throw new ApiError("invalid_link");
 
-      const isRecordedLost =
-        row.generation === lostGeneration ||
-        (row.generation === claims.gen &&
-          claim?.link.purpose === "password" &&
-          isResetAfterLoss(claims));
-      let account = await recordPassword(transaction, request, row, claims, isRecordedLost);
-      if (row.subject && account.session_epoch !== row.session_epoch) {
-        await savePasswordLogin(transaction.database, account, token);
-      }
-      if (body.link && claim) {
-        account = await applyLink(transaction, request, account, claim.link);
-        await links.spend(request, body.link, account.username);
-        linkPurpose = claim.link.purpose;
-      }
-      addEvent(account.id, "login");
-      return sessions.start(request, account, token);
-    });
+        const isRecordedLost =
+          lostPassword !== undefined ||
+          (row.generation === claims.gen &&
+            claim?.link.purpose === "password" &&
+            isResetAfterLoss(claims));
+        let account = await recordPassword(transaction, request, row, claims, isRecordedLost);
+        if (row.subject && account.session_epoch !== row.session_epoch) {
+          await savePasswordLogin(transaction.database, account, token);
+        }
+        if (body.link && claim) {
+          account = await applyLink(transaction, request, account, claim.link);
+          await links.spend(request, body.link, account.username);
+          linkPurpose = claim.link.purpose;
+        }
+        addEvent(account.id, "login");
+        return sessions.start(request, account, token);
+      });
+    };
+    const session = (await tryStartSession()) ?? (await tryStartSession());
+    if (!session) throw new ApiError("unavailable");
     session.writeCookies(response);
     const { account } = session;
     // The holder of the previous mailbox may have claimed a link.
