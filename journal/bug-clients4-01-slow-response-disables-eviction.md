@@ -15,4 +15,4 @@ So the pool stayed, and no response came to correct the latency.
 
 **Wrong guess.** The least latency and a bound of 7.5 s seemed enough, but a call's timeout can be shorter than any bound.
 
-**Rerun.** In the tester's script, the first call now succeeds in 0.3 s. With 0.4.0, eight calls failed.
+**Rerun.** In the reproduction, the first call now succeeds in 0.3 s. With 0.4.0, eight calls failed.

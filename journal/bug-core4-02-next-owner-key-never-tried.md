@@ -10,7 +10,8 @@ although it had a valid device key, the recovery code or an `admit` ticket.
 **Fix.** If an operator throttles, the login tries each other key once when a quorum needs an operator that refuses or has been silent for 1 s, or when version tags differ.
 
 **Cost.** A change of the key discards the answers so far. If no key is valid and the third operator is distant, the login takes longer. In the simulator it succeeds with two invalid keys
-at a round trip of 2 s. At 2.5 s it now times out, and it succeeded before.
+at a round trip of 2 s. At 2.5 s it now times out, and it succeeded before. The fix stays, because the old bug refused the owner for an hour. The expected failure is
+`known_issue_login_without_a_valid_key_succeeds_at_a_round_trip_of_2500_ms`.
 
 **Tests.** The three `login_tries_its_next_key_*` tests in `client::owner_keys` failed before the fix. `login_without_a_valid_key_still_succeeds_through_a_distant_operator` guards the cost.
 
@@ -18,4 +19,4 @@ at a round trip of 2 s. At 2.5 s it now times out, and it succeeded before.
 
 **Left.** A device with more than ten keys, or whose key an outdated save has removed, tries those only after `throttled` before its timeout. By reading, that does not happen beside such an operator.
 
-**Rerun.** With the real programs, all 18 logins of the tester's script succeed beside a paused operator, and beside a rebuilding one.
+**Rerun.** With the real programs, all 18 logins of the reproduction succeed beside a paused operator, and beside a rebuilding one.

@@ -24,5 +24,5 @@ checks although it misses the later steps. So the case above now takes `rotate a
 **Cost.** While any node is down, or one operator withholds its confirmation, a rotation needs `--immediately`. The tests and the chaos runs that rotate beside stopped operators pass it.
 
 **Tests.** `activation_waits_until_every_node_of_all_five_operators_has_the_new_keys` failed before the second fix.
-`operator_that_has_only_the_prepared_keys_serves_logins_and_session_checks` shows that it suffices. `login_succeeds_through_two_operators_that_cannot_learn_of_a_rotation` and
-`session_is_checked_through_an_operator_that_cannot_learn_of_a_rotation` are expected failures.
+`operator_that_has_only_the_prepared_keys_serves_logins_and_session_checks` shows that it suffices. `known_issue_login_succeeds_through_two_operators_that_cannot_learn_of_a_rotation` and
+`known_issue_session_is_checked_through_an_operator_that_cannot_learn_of_a_rotation` are expected failures.

@@ -19,4 +19,4 @@ with 1,024 partitions. No encoding changed: the warning uses the existing respon
 
 **Tests.** `each_of_several_rebuilt_nodes_collects_the_copies_of_distant_peers` failed before. The other tests in `recovery::shares::copies::backups`, and
 `backup_that_lacks_copies_warns_and_fails_if_it_has_fewer_than_three_shares` on the real programs, check the new report, and were not run without it.
-The tester's script, with three nodes at 80 ms, now logs in all 30 accounts.
+The reproduction, with three nodes at 80 ms, now logs in all 30 accounts.

@@ -44,7 +44,7 @@ await runScript(async () => {
   await deployment.startInstances();
   const deadline = Date.now() + NOTICE_TIMEOUT_MS;
   const countNotices = () => new Set(deployment.notices.map(({ sid }) => sid)).size;
-  await waitUntil("the first notice arrives", () => countNotices() > 0);
+  await waitUntil("a copied session gets a notice", () => countNotices() > 1);
   while (countNotices() < SESSION_COUNT && Date.now() < deadline) await sleep(100);
   return {
     expected: `${SESSION_COUNT} notices`,

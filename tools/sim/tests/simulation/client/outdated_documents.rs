@@ -237,7 +237,7 @@ fn login_accepts_no_key_that_only_its_owner_holds() {
 
 #[test]
 #[should_panic(expected = "three operators refuse a login, because two lack the third one's key")]
-fn login_succeeds_through_two_operators_that_cannot_learn_of_a_rotation() {
+fn known_issue_login_succeeds_through_two_operators_that_cannot_learn_of_a_rotation() {
     let fixture = Fixture::new(10);
     fixture.partition(&[get_name(4), get_name(5)]);
     let [_, activated, _] = fixture.prepare_rotation(get_operator(3));
@@ -255,7 +255,7 @@ fn login_succeeds_through_two_operators_that_cannot_learn_of_a_rotation() {
 
 #[test]
 #[should_panic(expected = "an operator that lacks a signer's key checks no session")]
-fn session_is_checked_through_an_operator_that_cannot_learn_of_a_rotation() {
+fn known_issue_session_is_checked_through_an_operator_that_cannot_learn_of_a_rotation() {
     let fixture = Fixture::new(11);
     let [_, activated, _] = fixture.prepare_rotation(get_operator(3));
     publish_without_fifth_operator(&fixture, activated);

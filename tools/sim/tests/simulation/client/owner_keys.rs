@@ -66,23 +66,36 @@ fn login_tries_its_next_key_beside_an_operator_that_accepts_under_another_tag() 
 }
 
 /// Each change of the key discards the answers that are on their way.
+fn log_in_without_valid_key(round_trip_ms: u32) -> Option<ClientError> {
+    let fixture = Fixture::new(3);
+    let guesser = fixture.create_client_through(&[1, 2, 3]);
+    let other_guesser = fixture.create_client_through(&[2, 3, 4]);
+    for (index, client) in
+        [&guesser, &other_guesser].repeat(OPEN_ENTRY_COUNT / 2).into_iter().enumerate()
+    {
+        let result = fixture.log_in_with(client, &format!("wrong {index}"), None).0;
+        assert_eq!(result.err(), Some(ClientError::InvalidCredentials));
+    }
+    let [device_key, pending_device_key] =
+        [1, 2].map(|byte| Some(SigningKey::from_seed(&[byte; 32])));
+    let mut device = DeviceState { device_key, pending_device_key, ..Default::default() };
+    fixture.network.set_client_delay(OperatorIndex::ALL[0], SECOND * round_trip_ms / 2000);
+    fixture.log_in_with(&fixture.client, PASSWORD, Some(&mut device)).0.err()
+}
+
 #[test]
 fn login_without_a_valid_key_still_succeeds_through_a_distant_operator() {
-    for delay_ms in [300, 900, 1500, 2000] {
-        let fixture = Fixture::new(3);
-        let guesser = fixture.create_client_through(&[1, 2, 3]);
-        let other_guesser = fixture.create_client_through(&[2, 3, 4]);
-        for (index, client) in
-            [&guesser, &other_guesser].repeat(OPEN_ENTRY_COUNT / 2).into_iter().enumerate()
-        {
-            let result = fixture.log_in_with(client, &format!("wrong {index}"), None).0;
-            assert_eq!(result.err(), Some(ClientError::InvalidCredentials));
-        }
-        let [device_key, pending_device_key] =
-            [1, 2].map(|byte| Some(SigningKey::from_seed(&[byte; 32])));
-        let mut device = DeviceState { device_key, pending_device_key, ..Default::default() };
-        fixture.network.set_client_delay(OperatorIndex::ALL[0], SECOND * delay_ms / 2000);
-        let result = fixture.log_in_with(&fixture.client, PASSWORD, Some(&mut device)).0;
-        assert_eq!(result.err(), None, "delay_ms = {delay_ms}");
+    for round_trip_ms in [300, 900, 1500, 2000] {
+        assert_eq!(log_in_without_valid_key(round_trip_ms), None, "{round_trip_ms} ms");
     }
+}
+
+#[test]
+#[should_panic(expected = "the changes of the key outlast the timeout")]
+fn known_issue_login_without_a_valid_key_succeeds_at_a_round_trip_of_2500_ms() {
+    let error = log_in_without_valid_key(2500);
+    let is_refused =
+        matches!(error, Some(ClientError::Unavailable(_) | ClientError::Throttled { .. }));
+    assert!(!is_refused, "the changes of the key outlast the timeout");
+    assert_eq!(error, None);
 }
