@@ -92,3 +92,13 @@ fn login_beside_two_liars_ends_within_its_timeout() {
     result.unwrap();
     assert!(duration <= TIMEOUT, "two liars make a login outlast its timeout");
 }
+
+#[test]
+#[should_panic(expected = "a wrong password takes the whole timeout")]
+fn wrong_password_beside_two_silent_operators_is_reported_before_the_timeout() {
+    let fixture = Fixture::new(8);
+    [4, 5].into_iter().for_each(|operator| fixture.pause(get_name(operator)));
+    let (result, duration) = fixture.log_in("wrong");
+    assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);
+    assert!(duration < TIMEOUT, "a wrong password takes the whole timeout");
+}

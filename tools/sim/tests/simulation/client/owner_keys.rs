@@ -99,3 +99,27 @@ fn known_issue_login_without_a_valid_key_succeeds_at_a_round_trip_of_2500_ms() {
     assert!(!is_refused, "the changes of the key outlast the timeout");
     assert_eq!(error, None);
 }
+
+/// Logs in with a device that has `later_key_count` obsolete keys after its valid one.
+fn log_in_with_older_key(later_key_count: u8, is_operator_silent: bool) -> Option<ClientError> {
+    let fixture = Fixture::new(5);
+    let valid_seed = *fill_open_part(&fixture).pending_device_key.unwrap().expose_seed();
+    let seeds = std::iter::once(valid_seed).chain((0..later_key_count).map(|byte| [byte; 32]));
+    let mut bytes = encode(&([0_u8; 4], Vec::from_iter(seeds.map(|seed| (1_u64, seed)))));
+    // The format version.
+    bytes[0] = 3;
+    let mut device = DeviceState::decode(&bytes).unwrap();
+    fixture.delay_requests(move |operator, _| delay_if(is_operator_silent && operator == 1, NEVER));
+    fixture.log_in_with(&fixture.client, PASSWORD, Some(&mut device)).0.err()
+}
+
+#[test]
+#[should_panic(expected = "the login tries only the ten latest keys")]
+fn known_issue_login_tries_its_eleventh_key_beside_a_silent_operator() {
+    assert_eq!([log_in_with_older_key(10, false), log_in_with_older_key(9, true)], [None, None]);
+    let error = log_in_with_older_key(10, true);
+    let is_refused =
+        matches!(error, Some(ClientError::Unavailable(_) | ClientError::Throttled { .. }));
+    assert!(!is_refused, "the login tries only the ten latest keys");
+    assert_eq!(error, None);
+}

@@ -190,3 +190,27 @@ fn committed_reset_whose_outcome_is_forgotten_stays_unknown() {
     let error = fixture.block_on(join(reset, change_password)).0.unwrap_err();
     assert!(matches!(error, ClientError::OutcomeUnknown { recovery_code: Some(_), .. }), "{error}");
 }
+
+#[test]
+#[should_panic(expected = "an abandoned reset delays the owner's change")]
+fn known_issue_abandoned_reset_delays_no_change() {
+    let measure_change = |has_reset: bool| {
+        let fixture = Fixture::new(3);
+        let code = register_victim(&fixture);
+        let is_reset = |request: &Request| get_write_kind(request) == Some(WriteKind::Reset);
+        fixture.delay_requests(move |_, request| delay_if(is_reset(request), NEVER));
+        if has_reset {
+            let reset = fixture.client.reset(VICTIM, &code, NEW_PASSWORD, Default::default());
+            let interruption = fixture.scheduler.sleep(SECOND / 2);
+            drop(fixture.block_on(futures::future::select(reset.boxed(), interruption)));
+            assert!(!fixture.list_receivers(is_reset).is_empty());
+        }
+        let owner = fixture.create_client();
+        let change = owner.change_password(VICTIM, PASSWORD, PASSWORD, Default::default());
+        let (result, duration) = fixture.measure(change);
+        result.unwrap();
+        duration
+    };
+    assert!(measure_change(false) < SECOND);
+    assert!(measure_change(true) < SECOND, "an abandoned reset delays the owner's change");
+}

@@ -431,3 +431,20 @@ fn confirmation_of_a_used_code_keeps_the_backup_of_its_successor() {
     fixture.block_on(client.confirm_saved_code("bob", &code)).unwrap();
     assert!(has_only_device_keys(&storage));
 }
+
+/// The page closes before it has shown the code of the write, and again after the next login.
+#[test]
+#[should_panic(expected = "the backup ends with a login whose code nobody has seen")]
+fn known_issue_unconfirmed_code_outlasts_a_late_login_whose_result_is_discarded() {
+    let is_code_kept = |delay: Duration| {
+        let fixture = Fixture::new(18);
+        let (client, _) = create_device(&fixture);
+        let code = fixture.block_on(write(&client, "bob", None, PASSWORD)).unwrap().recovery_code;
+        fixture.advance_time(delay);
+        assert_eq!(get_code_at_login(&fixture, &client), code);
+        fixture.advance_time(SECOND);
+        get_code_at_login(&fixture, &client) == code
+    };
+    assert!(is_code_kept(60 * SECOND));
+    assert!(is_code_kept(600 * SECOND), "the backup ends with a login whose code nobody has seen");
+}

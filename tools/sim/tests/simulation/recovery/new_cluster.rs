@@ -38,6 +38,20 @@ fn new_cluster_starts_with_four_operators_and_the_fifth_joins_later() {
 }
 
 #[test]
+#[should_panic(expected = "three operators start no new cluster")]
+fn known_issue_new_cluster_starts_with_three_operators() {
+    let count_after_start = |operators: &[u8]| {
+        let simulation = &Simulation::new(1);
+        initialize_nodes(simulation, &[1, 2, 3, 4, 5]);
+        start_nodes(simulation, operators);
+        simulation.advance_time(MINUTE);
+        count_served_partitions(simulation, 1)
+    };
+    assert_eq!(count_after_start(&[1, 2, 3, 4]), 4);
+    assert_eq!(count_after_start(&[1, 2, 3]), 4, "three operators start no new cluster");
+}
+
+#[test]
 fn new_cluster_starts_with_unequal_shard_maps() {
     let mut config = SimulationConfig { node_counts: [3, 1, 2, 4, 1], ..Default::default() };
     config.settings.partition_count = 16;

@@ -62,3 +62,15 @@ fn write_voids_a_ticket_that_precedes_it_by_a_second() {
     let result = fixture.write(Action::Reset, &ticket);
     assert!(result.is_err(), "a ticket that preceded a write works");
 }
+
+#[test]
+#[should_panic(expected = "a stolen registrar key takes the account")]
+fn registrar_key_alone_takes_no_account_over() {
+    let fixture = Fixture::new(7);
+    let (thief, ticket) = (fixture.create_client(), fixture.issue_ticket(Action::Reset));
+    let reset = thief.reset_with_ticket(USERNAME, NEW_PASSWORD, build_options(Some(&ticket)));
+    // A refusal is the correct result.
+    drop(fixture.block_on(reset));
+    let result = fixture.log_in(NEW_PASSWORD, None);
+    assert!(result.is_err(), "a stolen registrar key takes the account");
+}

@@ -272,3 +272,21 @@ fn known_issue_cap_below_the_node_count_admits_a_ticket_while_the_counter_is_dow
     assert!(!is_unavailable, "a small cap needs the node of partition 0");
     result.unwrap();
 }
+
+#[test]
+#[should_panic(expected = "rebuilt nodes count an account's two resets once")]
+fn known_issue_cap_counts_repeated_resets_of_one_account_after_lost_disks() {
+    let fixture = Fixture::new(7);
+    limit_registrar(&fixture, &ALL, false, 2);
+    let reset = || fixture.write_with_new_ticket(Action::Reset).map(drop);
+    assert_eq!([reset(), reset(), reset()], [Ok(()), Ok(()), Err(TicketError::CapReached.into())]);
+    for name in fixture.list_nodes() {
+        fixture.wipe(name);
+        fixture.start(name);
+        fixture.block_on(fixture.wait_until_ready());
+        fixture.advance_time(10 * SECOND);
+    }
+    let result = reset();
+    assert!(result.is_err(), "rebuilt nodes count an account's two resets once");
+    assert_eq!(result, Err(TicketError::CapReached.into()));
+}

@@ -99,3 +99,20 @@ fn revocation_voids_no_ticket_of_another_registrar() {
     revoke_through(&fixture, &ALL).unwrap();
     fixture.write(Action::Reset, &ticket).unwrap();
 }
+
+/// The provider suspends the account while operators 3 to 5 are down.
+#[test]
+#[should_panic(expected = "a ticket outlasts a revocation that reached two operators")]
+fn known_issue_revocation_during_an_outage_of_three_operators_voids_an_earlier_ticket() {
+    let fixture = Fixture::new(7);
+    let ticket = fixture.issue_ticket(Action::Reset);
+    (3..=5).for_each(|operator| fixture.crash(get_name(operator)));
+    // The command reports a failure as a warning.
+    drop(revoke_through(&fixture, &ALL));
+    (3..=5).for_each(|operator| fixture.start(get_name(operator)));
+    fixture.block_on(fixture.wait_until_ready());
+    fixture.advance_time(60 * SECOND);
+    let result = fixture.write(Action::Reset, &ticket);
+    assert!(result.is_err(), "a ticket outlasts a revocation that reached two operators");
+    assert_eq!(result, Err(SUPERSEDED));
+}

@@ -111,3 +111,22 @@ fn operator_cannot_replay_a_losing_registration_once_the_name_is_free() {
         "a registration that ended as a conflict takes the name later"
     );
 }
+
+/// The attacker has the current signing keys of operators 1 to 3, and tests no password.
+#[test]
+#[should_panic(expected = "three operators' keys set the password")]
+fn signing_keys_of_three_operators_take_no_account_over() {
+    let fixture = Fixture::new(6);
+    let record = fixture.read_record(4);
+    let value = WriteValue::Change(fixture.deal_credential(OTHER_PASSWORD));
+    let (vote, state) =
+        record.build_vote(fixture.build_ballot(1), Some(&value), None).expect("the value applies");
+    let signatures = fixture.sign([1, 2, 3], &vote);
+    // A refusal is the correct result.
+    drop(fixture.offer(4, &[record.apply_decision(&vote, state, signatures)]));
+    fixture.advance_time(SETTLEMENT_TIMEOUT);
+    assert!(
+        fixture.log_in(&ALL_OPERATORS, OTHER_PASSWORD).is_err(),
+        "three operators' keys set the password"
+    );
+}

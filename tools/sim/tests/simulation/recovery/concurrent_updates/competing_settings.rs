@@ -218,6 +218,38 @@ fn known_issue_four_operators_agree_on_one_of_three_simultaneous_proposals() {
     );
 }
 
+/// Splits operators 1 to 4 while operator 5 is cut off. With `has_retirement`, a signer then retires
+/// its key, and operator 5 hears of that first. Returns the holders of the most widely held document
+/// a minute after its return.
+fn count_holders_after_return(has_retirement: bool) -> usize {
+    let simulation = Simulation::new(7);
+    simulation.partition(&[get_name(5)]);
+    let mut branches = [2, 3].map(|iterations| sign_argon2_profile(&simulation, iterations));
+    for (operator, index) in (1..).zip([0, 0, 1, 1]) {
+        give_cluster(&simulation, get_name(operator), &branches[index]);
+    }
+    simulation.advance_time(5 * SECOND);
+    if has_retirement {
+        let [.., retired] = simulation.prepare_rotation(get_operator(1));
+        [1, 5].into_iter().for_each(|it| give_cluster(&simulation, get_name(it), &retired));
+        branches = branches.map(|branch| add_operator_updates(&branch, &retired));
+        simulation.advance_time(5 * SECOND);
+    }
+    simulation.network.heal();
+    simulation.advance_time(MINUTE);
+    let counts = branches.map(|branch| count_holders(&simulation, &branch));
+    assert!(counts.iter().sum::<usize>() >= 4, "{counts:?}");
+    counts.into_iter().max().unwrap()
+}
+
+#[test]
+#[should_panic(expected = "the split outlasts the missing operator's return")]
+fn known_issue_split_beside_a_signers_retirement_ends_when_the_missing_operator_returns() {
+    assert_eq!(count_holders_after_return(false), 5);
+    let holder_count = count_holders_after_return(true);
+    assert_eq!(holder_count, 5, "the split outlasts the missing operator's return");
+}
+
 /// Only operators 1 and 3 can ask. Each misses one peer, and sees a split of 2, 1 and 1 with another plurality.
 #[test]
 fn proposal_that_has_had_three_holders_wins_although_nodes_see_different_peers() {

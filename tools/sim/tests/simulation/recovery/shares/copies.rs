@@ -306,3 +306,59 @@ fn known_issue_node_that_rebuilds_beside_a_stopped_operator_collects_its_copies(
     let copy_count = fetch_copies(&fixture, 4, 5).len();
     assert_eq!(copy_count, ACCOUNT_COUNT, "the backup lacks the copies of the stopped operator");
 }
+
+/// Returns the result's code.
+fn log_in_first_account(fixture: &Fixture) -> &'static str {
+    let (client, request) = (fixture.create_client(), SessionRequest::default());
+    get_code(fixture.block_on(client.login("user-0", OLD_PASSWORD, &request, Default::default())))
+}
+
+/// Replaces operators 1 to 3, which recover their shares and then lose their disks.
+fn log_in_after_replacements_and_lost_disks(are_copies_delivered: bool) -> &'static str {
+    let fixture = Fixture::with_commitments(5, 1, Commitments::All);
+    drop_peer_requests(&fixture, move |_, _, request| {
+        !are_copies_delivered
+            && matches!(request, PeerRequest::Shares(shares::PeerRequest::HoldCopies { .. }))
+    });
+    (1..=3).for_each(|operator| fixture.replace_and_wait(operator));
+    assert!((1..=5).all(|operator| fixture.has_dealt_shares(operator)));
+    crash_nodes(&fixture, &[1, 2, 3]);
+    fixture.network.clear_interceptor();
+    wipe_and_accept_loss(&fixture, &[1, 2, 3]);
+    log_in_first_account(&fixture)
+}
+
+#[test]
+#[should_panic(expected = "the shares are lost before their copies arrive")]
+fn known_issue_password_survives_three_lost_disks_before_the_copies_of_replacements_arrive() {
+    assert_eq!(log_in_after_replacements_and_lost_disks(true), "ok");
+    let code = log_in_after_replacements_and_lost_disks(false);
+    assert_ne!(code, "unavailable", "the shares are lost before their copies arrive");
+    assert_eq!(code, "ok");
+}
+
+/// Restores the cluster from a backup of operator 5 alone, after all operators have erased a key.
+fn log_in_after_erasure_and_restore(is_backup_earlier: bool) -> &'static str {
+    let fixture = Fixture::with_commitments(0, 1, Commitments::All);
+    let copy_image = || fixture.get_disk(get_name(5)).copy_image();
+    let earlier_image = copy_image();
+    rotate_with_copies(&fixture);
+    let image = if is_backup_earlier { earlier_image } else { copy_image() };
+    (1..=5).for_each(|operator| fixture.wipe(get_name(operator)));
+    fixture.replace_disk(get_name(5), image, StoreOrigin::Suspect);
+    start_nodes(&fixture, &[1, 2, 3, 4, 5]);
+    (1..=5).for_each(|operator| _ = fixture.get_node(get_name(operator)).accept_data_loss());
+    fixture.block_on(fixture.wait_until_ready());
+    fixture.advance_time(3 * MINUTE);
+    assert!(fixture.has_dealt_shares(5));
+    log_in_first_account(&fixture)
+}
+
+#[test]
+#[should_panic(expected = "the backup lacks the copies of a later erasure")]
+fn known_issue_backup_from_before_an_erasure_restores_the_password() {
+    assert_eq!(log_in_after_erasure_and_restore(false), "ok");
+    let code = log_in_after_erasure_and_restore(true);
+    assert_ne!(code, "unavailable", "the backup lacks the copies of a later erasure");
+    assert_eq!(code, "ok");
+}

@@ -97,3 +97,17 @@ fn successors_of_two_simultaneous_reshardings_keep_the_marks_of_possibly_invalid
         assert!(!node.is_awaiting_shares(), "one user's credential keeps a successor unready");
     }
 }
+
+#[test]
+#[should_panic(expected = "a lying helper leaves a node ready without a share")]
+fn known_issue_node_that_lacks_a_share_beside_a_lying_helper_is_not_ready() {
+    let fixture = Fixture::with_commitments(0, 5, Commitments::None);
+    fixture.replace_operator(get_operator(5));
+    shift_terms(&fixture, &[(1, 3)]);
+    fixture.advance_time(5 * MINUTE);
+    assert!(fixture.read_shares(5).len() >= 4);
+    assert!(
+        fixture.has_dealt_shares(5) || is_awaiting_shares(&fixture, 5),
+        "a lying helper leaves a node ready without a share"
+    );
+}

@@ -83,3 +83,23 @@ fn rebuild_counts_guesses_from_before_tickets_were_enabled() {
     rebuild_first_operator(&fixture);
     assert_eq!(count_ticket_evaluations(&fixture), 0);
 }
+
+#[test]
+#[should_panic(expected = "a rebuilt node throttles a ticket after a settings update")]
+fn known_issue_rebuilt_node_admits_a_ticket_after_an_outsiders_guesses_and_a_settings_update() {
+    let count_evaluations = |has_update: bool| {
+        let fixture = Fixture::new(4);
+        SUBSETS.iter().for_each(|subset| assert!(make_guess(&fixture, subset, |_| {})));
+        if has_update {
+            fixture.change_settings(|settings| settings.min_password_length += 1);
+        }
+        rebuild_first_operator(&fixture);
+        count_ticket_evaluations(&fixture)
+    };
+    assert_eq!(count_evaluations(false), 2);
+    assert_eq!(
+        count_evaluations(true),
+        2,
+        "a rebuilt node throttles a ticket after a settings update"
+    );
+}
