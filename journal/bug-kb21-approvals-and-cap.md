@@ -19,7 +19,7 @@ A lost disk, `node rebuild` or a dead predecessor still lost both.
 **Fix.** The peers hold copies of approvals, and a takeover restores those on which all four agree (`takeover/approval_copies.rs`). The count is rebuilt from the copied records,
 which have the time of their last reset or erasure.
 
-**Cost.** Two new requests, and a new row. `approve-reset` waits up to 1 s for the peers, and a withdrawal fails unless three have it, although it takes effect locally. A record names no
+**Cost.** Two new requests, and a new row. `approve-reset` waits up to 1 s ([now 3 s](bug-kb21-approvals-on-slow-links.md)) for the peers, and a withdrawal fails unless three have it, although it takes effect locally. A record names no
 registrar, so for an hour a rebuilt node counts those resets against every key. It counts an account's repeated resets once.
 
 **Tests.** `recovery::approvals` and `cap_counts_the_last_hours_resets_after_lost_disks` failed before the fix. The reproduction of KB21 no longer shows the bug.
@@ -44,7 +44,7 @@ and reported success without three peers.
 ended the approval. The node stops asking as soon as the reachable peers agree on none that it lacks.
 
 **Cost.** Four requests for each such partition and start. Until they are answered, normally at once and otherwise in a pass every 30 s, a first approval needs three peers as a withdrawal does.
-By the code, that lasts on peer links with a round trip over 1 s, the requests' timeout. The approval then takes effect, but the command reports a failure.
+On slow links that [never ended](bug-kb21-approvals-on-slow-links.md) at first.
 
 **Tests.** `approval_survives_a_restart_of_a_rebuilt_node_that_has_yet_to_fetch_it` and `replacement_of_an_unfetched_approval_needs_three_peers_after_a_restart` failed before the fix.
 `restart_restores_no_withdrawn_or_replaced_approval` and `restart_restores_no_used_approval` guard the other direction.

@@ -12,14 +12,15 @@ use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::{StoreError, Table, WriteBatch};
 use splitpass_protocol::{AccountId, OperatorIndex, Partition, THRESHOLD};
 
-use super::pass::list_reachable_peers;
+use super::pass::{REQUEST_TIMEOUT, list_reachable_peers};
 use super::{ApprovalCopy, ExportedApproval, PeerRequest, PeerResponse, call};
 use crate::ownership::{PartitionRange, SignedClaim, heartbeat};
 use crate::paxos::{Approval, MAX_APPROVAL_LIFETIME};
 use crate::records::Record;
 use crate::{Node, PeerError};
 
-const COPY_TIMEOUT: Duration = Duration::from_secs(1);
+/// The partition is not served meanwhile. [`super::approval_repair`] repeats a fetch that times out.
+const TAKEOVER_FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 /// The most copies for one operator and partition. It bounds what a malicious operator can store.
 const MAX_COPY_COUNT: usize = 256;
 const ROW_PREFIX: &[u8] = b"approvals/copy/";
@@ -38,7 +39,7 @@ pub(crate) async fn send_approval_copy(node: &Node, epoch: u32, copy: ApprovalCo
     let (cluster, partition) = (node.get_cluster(), node.get_partition(&copy.approval.account));
     let calls = node.operator.iter_peers().map(|peer| {
         let request = PeerRequest::HoldApproval { epoch, copy: copy.clone() };
-        call(node, peer, node.get_holder(&cluster, peer, partition), request, COPY_TIMEOUT)
+        call(node, peer, node.get_holder(&cluster, peer, partition), request, REQUEST_TIMEOUT)
     });
     // An earlier release holds no copies.
     let is_done = |result: &_| {
@@ -60,7 +61,7 @@ pub(super) async fn fetch_copies(
     if peers.len() <= THRESHOLD {
         return None;
     }
-    fetch_common_copies(node, partition, claim, &peers).await
+    fetch_common_copies(node, partition, claim, &peers, TAKEOVER_FETCH_TIMEOUT).await
 }
 
 /// Returns the approvals in `partition` on which `peers` agree, or `None` if one or all did not answer.
@@ -69,14 +70,13 @@ pub(super) async fn fetch_common_copies(
     partition: Partition,
     claim: &SignedClaim,
     peers: &[OperatorIndex],
+    timeout: Duration,
 ) -> Option<Vec<ExportedApproval>> {
     let cluster = &node.get_cluster();
     // The first empty list ends the wait, so that a slow peer rarely delays a takeover.
     let fetch_list = |peer| async move {
         let request = PeerRequest::GetApprovals { partition, claim: claim.clone() };
-        match call(node, peer, node.get_holder(cluster, peer, partition), request, COPY_TIMEOUT)
-            .await
-        {
+        match call(node, peer, node.get_holder(cluster, peer, partition), request, timeout).await {
             Ok(PeerResponse::Approvals(list)) if (1..=MAX_COPY_COUNT).contains(&list.len()) => {
                 Ok(list)
             }

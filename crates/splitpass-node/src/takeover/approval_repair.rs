@@ -12,7 +12,7 @@ use splitpass_protocol::store::Table;
 use splitpass_protocol::{AccountId, Partition, THRESHOLD};
 
 use super::approval_copies::{fetch_common_copies, send_approval_copy};
-use super::pass::list_reachable_peers;
+use super::pass::{REQUEST_TIMEOUT, list_reachable_peers};
 use super::{ApprovalCopy, ExportedApproval, succession};
 use crate::Node;
 use crate::ownership::SignedClaim;
@@ -103,7 +103,7 @@ async fn restore_approvals(node: &Node, partition: Partition, claim: &SignedClai
         return Some(());
     }
     let peers = list_reachable_peers(node, partition);
-    let approvals = fetch_common_copies(node, partition, claim, &peers).await?;
+    let approvals = fetch_common_copies(node, partition, claim, &peers, REQUEST_TIMEOUT).await?;
     let guard = node.lock_partition(partition);
     (guard.check_serving().ok()?.get(node.operator) == epoch).then_some(())?;
     if peers.len() > THRESHOLD {

@@ -258,3 +258,35 @@ fn approval_survives_many_changes_and_a_rebuild() {
     fixture.rebuild_operator(1);
     assert_eq!(fixture.reset_password(), "ok");
 }
+
+/// A round trip of 1.2 s is within the heartbeat's timeout.
+fn set_slow_links(simulation: &Simulation) {
+    let delay = 6 * SECOND / 10;
+    simulation.network.set_conditions(splitpass_sim::NetworkConditions {
+        minimum_delay: delay,
+        maximum_delay: delay,
+        ..Default::default()
+    });
+}
+
+#[test]
+fn restarted_node_ends_its_fetch_of_approvals_on_slow_links() {
+    for stopped_operators in [&[][..], &[2, 3]] {
+        let fixture @ Fixture { simulation, .. } = &Fixture::new(13);
+        fixture.rebuild_operator(4);
+        set_slow_links(simulation);
+        fixture.restart_operator(4);
+        simulation.advance_time(10 * MINUTE);
+        // Without three peers, an approval succeeds only if the fetch has ended.
+        crash_nodes(simulation, stopped_operators);
+        assert_eq!(fixture.approve_reset(4, MINUTE), Ok(()), "{stopped_operators:?}");
+    }
+}
+
+#[test]
+fn withdrawal_succeeds_on_slow_links() {
+    let fixture = Fixture::new(14);
+    set_slow_links(&fixture.simulation);
+    fixture.simulation.advance_time(MINUTE);
+    assert_eq!(fixture.approve_reset(1, Duration::ZERO), Ok(()));
+}
