@@ -258,6 +258,30 @@ mod tests {
         connection.query_one(query, [], |row| row.get(0)).expect("reads")
     }
 
+    /// Leaves a salt in a page's unused space, as a rebalancing does in some versions of SQLite.
+    fn leave_deleted_salt(table: &Table) {
+        let statements = "PRAGMA secure_delete = OFF; INSERT INTO moved VALUES (x'00');
+            INSERT INTO pending VALUES (x'00', 'a salt that is deleted', 0, 0);
+            DELETE FROM pending WHERE key = x'00'";
+        table.0.execute_batch(statements).expect("writes");
+    }
+
+    fn has_deleted_salt(path: &Path) -> bool {
+        std::fs::read(path).expect("reads").windows(7).any(|it| it == b"deleted")
+    }
+
+    #[test]
+    #[should_panic(expected = "a table that no import has opened keeps a deleted salt")]
+    fn known_issue_a_service_erases_the_deleted_salts_of_a_table_of_version_1() {
+        let directory = tempfile::tempdir().expect("a temporary directory");
+        let path = directory.path().join("table");
+        let fingerprint = write_version_1_table(&path);
+        let open_for_service = || Table::open(&path, &fingerprint, false).expect("opens");
+        leave_deleted_salt(&open_for_service());
+        drop(open_for_service());
+        assert!(!has_deleted_salt(&path), "a table that no import has opened keeps a deleted salt");
+    }
+
     #[test]
     fn an_import_upgrades_a_table_of_version_1_and_erases_its_deleted_salts() {
         let directory = tempfile::tempdir().expect("a temporary directory");
@@ -268,14 +292,9 @@ mod tests {
                          || (SELECT group_concat(hex(key)) FROM moved) FROM pending";
             table.0.query_one(query, [], |row| row.get(0)).expect("reads")
         };
-        let has_salt =
-            || std::fs::read(&path).expect("reads").windows(7).any(|it| it == b"deleted");
+        let has_salt = || has_deleted_salt(&path);
         let table = Table::open(&path, &fingerprint, false).expect("opens");
-        // This leaves a salt in a page's unused space, as a rebalancing does in some versions of SQLite.
-        let statements = "PRAGMA secure_delete = OFF; INSERT INTO moved VALUES (x'00');
-            INSERT INTO pending VALUES (x'00', 'a salt that is deleted', 0, 0);
-            DELETE FROM pending WHERE key = x'00'";
-        table.0.execute_batch(statements).expect("writes");
+        leave_deleted_salt(&table);
         let expected_rows = read_rows(&table);
         // While a service has the table open, the upgrade would block it.
         let other = Table::open(&path, &fingerprint, true).expect("opens");

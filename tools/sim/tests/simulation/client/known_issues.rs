@@ -102,3 +102,20 @@ fn wrong_password_beside_two_silent_operators_is_reported_before_the_timeout() {
     assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);
     assert!(duration < TIMEOUT, "a wrong password takes the whole timeout");
 }
+
+/// Operators 4 and 5 have yet to get the change, and the verifier reaches only them and operator 1.
+#[test]
+#[should_panic(expected = "three operators that a write splits give no verdict")]
+fn session_is_checked_while_a_write_reaches_the_operators() {
+    let fixture = Fixture::new(9);
+    let (session, client) =
+        (fixture.log_in(PASSWORD).0.unwrap(), fixture.create_client_through(&[1, 4, 5]));
+    let check_session = || fixture.block_on(client.check_session(&session.certified));
+    fixture.partition(&[get_name(4), get_name(5)]);
+    assert_eq!(check_session(), Ok(true));
+    change_password(&fixture, &[1, 2, 3]).unwrap();
+    let result = check_session();
+    let is_unavailable = matches!(result, Err(ClientError::Unavailable(_)));
+    assert!(!is_unavailable, "three operators that a write splits give no verdict");
+    assert_eq!(result, Ok(false));
+}

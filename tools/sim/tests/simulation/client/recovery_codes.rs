@@ -448,3 +448,25 @@ fn known_issue_unconfirmed_code_outlasts_a_late_login_whose_result_is_discarded(
     assert!(is_code_kept(60 * SECOND));
     assert!(is_code_kept(600 * SECOND), "the backup ends with a login whose code nobody has seen");
 }
+
+/// The first call's result is discarded, and the owner's typos precede the repetition.
+#[test]
+#[should_panic(expected = "the repetition of a committed reset calls its code incorrect")]
+fn known_issue_repeated_reset_is_not_rejected_after_typos_have_throttled_its_device() {
+    let repeat_reset = |has_typos: bool| {
+        let fixture = Fixture::new(19);
+        let ((client, _), request) = (create_device(&fixture), SessionRequest::default());
+        let run = |code| fixture.block_on(write(&client, "bob", code, PASSWORD));
+        let old_code = run(None).unwrap().recovery_code.unwrap();
+        run(Some(&old_code)).unwrap();
+        let guess = || fixture.block_on(client.login("bob", "wrong", &request, Default::default()));
+        while has_typos && guess().unwrap_err() == ClientError::InvalidCredentials {}
+        run(Some(&old_code)).err()
+    };
+    assert_eq!(repeat_reset(false), None);
+    assert_ne!(
+        repeat_reset(true),
+        Some(ClientError::InvalidCredentials),
+        "the repetition of a committed reset calls its code incorrect"
+    );
+}

@@ -1,6 +1,7 @@
 //! After the acknowledgement, no application accepts the old password.
 
 use splitpass_protocol::Nonce;
+use splitpass_protocol::message::WriteOutcome;
 use splitpass_sim::Driver;
 use splitpass_sim::malicious::{Behavior, Coalition};
 use splitpass_sim::workload::HeldLogin;
@@ -247,12 +248,9 @@ fn revocation_check_fails_closed_and_is_reused_only_within_its_max_age() {
 }
 
 /// The double signs in place of operator 1's node, which therefore holds no lease.
-#[test]
-fn operator_that_ignores_its_lease_does_not_prolong_the_old_password() {
-    let fixture = Fixture::new(3);
-    let verifier = create_verifier(&fixture);
+fn hold_login_beside_a_liar(fixture: &Fixture, verifier: &Verifier) -> HeldLogin {
     let challenge = fixture.block_on(verifier.create_challenge()).unwrap();
-    Coalition::new(&fixture, &[get_operator(1)], Behavior::OldVersion).install();
+    Coalition::new(fixture, &[get_operator(1)], Behavior::OldVersion).install();
     let (cluster, driver) = (fixture.get_cluster(), fixture.create_client_driver());
     let mut login = HeldLogin::new(cluster, driver, USERNAME, PASSWORD, challenge);
     let signers = [1, 4, 5].map(get_operator);
@@ -261,10 +259,43 @@ fn operator_that_ignores_its_lease_does_not_prolong_the_old_password() {
         fixture.block_on(login.collect_signature(operator)).unwrap();
     }
     fixture.network.clear_interceptor();
+    login
+}
+
+#[test]
+fn operator_that_ignores_its_lease_does_not_prolong_the_old_password() {
+    let fixture = Fixture::new(3);
+    let verifier = create_verifier(&fixture);
+    let login = hold_login_beside_a_liar(&fixture, &verifier);
     change_password(&fixture, &fixture.create_client_through(&[1, 2, 3]));
     assert!(
         verify_request(&fixture, &verifier, &login.build_request().unwrap().1).is_err(),
         "an application accepts the old password after the acknowledgement"
+    );
+}
+
+/// A client from before 0.3.0 reports its change at that moment.
+#[test]
+#[should_panic(expected = "an application accepts the old password after three acknowledgements")]
+fn known_issue_operator_that_ignores_its_lease_prolongs_no_password_past_three_acknowledgements() {
+    let fixture = Fixture::new(3);
+    let verifier = create_verifier(&fixture);
+    let login = hold_login_beside_a_liar(&fixture, &verifier);
+    let acknowledgers = Arc::new(Mutex::new(std::collections::BTreeSet::new()));
+    let recorded = Arc::clone(&acknowledgers);
+    fixture.edit_replies(move |operator, reply| {
+        if matches!(reply.result, Ok(Response::Write { outcome: WriteOutcome::Committed, .. })) {
+            recorded.lock().insert(operator);
+        }
+    });
+    let client = fixture.create_client_through(&[1, 2, 3]);
+    let change = client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
+    let wait = fixture.wait_until(TIMEOUT, || acknowledgers.lock().len() == 3);
+    drop(fixture.block_on(futures::future::select(change.boxed(), std::pin::pin!(wait))));
+    assert_eq!(acknowledgers.lock().len(), 3);
+    assert!(
+        verify_request(&fixture, &verifier, &login.build_request().unwrap().1).is_err(),
+        "an application accepts the old password after three acknowledgements"
     );
 }
 

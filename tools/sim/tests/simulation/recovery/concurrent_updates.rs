@@ -5,12 +5,16 @@ mod competing_settings;
 
 use std::sync::Arc;
 
-use splitpass_node::{PeerRequest, shares};
+use futures::FutureExt;
+use futures::future::ready;
+use splitpass_node::{PeerRequest, ownership, shares};
 use splitpass_protocol::NodeId;
 use splitpass_protocol::cluster::{Cluster, EpochKeys, NodeAddress, OperatorChange, SignedUpdate};
+use splitpass_protocol::encoding::encode;
+use splitpass_protocol::message::Refusal;
 use splitpass_sim::{NodeName, Simulation};
 
-use crate::support::{SECOND, get_name, get_operator};
+use crate::support::{SECOND, decode_peer_call, get_name, get_operator};
 
 /// Returns a replacement of the stopped operator 5 that operators 1 to 3 have signed, and the later
 /// retirement of the key of operator 3. No node has either.
@@ -97,6 +101,23 @@ fn known_issue_nodes_of_two_directories_that_reach_different_peers_fork_no_chain
     start_nodes_of_two_directories(&simulation, Default::default());
     simulation.network.clear_interceptor();
     simulation.advance_time(10 * SECOND);
+    let cluster = simulation.get_node(get_name(3)).get_cluster();
+    let is_forked = cluster.get_operator(get_operator(2)).is_forked();
+    assert!(!is_forked, "two new nodes have forked their operator's chain");
+}
+
+/// Such peers refuse the request with which a new node offers its update.
+#[test]
+#[should_panic(expected = "two new nodes have forked their operator's chain")]
+fn known_issue_nodes_of_two_directories_fork_no_chain_beside_peers_of_an_earlier_release() {
+    let simulation = Simulation::new(2);
+    simulation.network.set_interceptor(|network, call| match decode_peer_call(&call) {
+        Some((_, PeerRequest::Ownership(ownership::PeerRequest::OfferCluster(_)))) => {
+            ready(Ok(encode(&Err::<(), _>(Refusal::InvalidRequest(String::new()))))).boxed()
+        }
+        _ => network.transmit(call),
+    });
+    start_nodes_of_two_directories(&simulation, Default::default());
     let cluster = simulation.get_node(get_name(3)).get_cluster();
     let is_forked = cluster.get_operator(get_operator(2)).is_forked();
     assert!(!is_forked, "two new nodes have forked their operator's chain");

@@ -134,9 +134,8 @@ fn claimed_evaluation_that_misses_the_relay_responses_is_confirmed_by_the_token(
 }
 
 /// Their reservations need no sync, so they precede the others' evaluations and are claimed.
-#[test]
-fn logins_of_new_devices_do_not_fill_the_limit_at_slow_operators_without_peers() {
-    let fixture = Fixture::new(0);
+/// Returns the evaluations that operators 4 and 5 count afterwards.
+fn log_in_beside_slow_operators_without_peers(fixture: &Fixture) -> [usize; 2] {
     fixture.set_round_trips([10; 5]);
     for (operator, latency_ms) in (1..=5).zip([2, 2, 2, 60, 60]) {
         fixture.get_disk(get_name(operator)).set_sync_latency(latency_ms * MILLISECOND);
@@ -149,12 +148,32 @@ fn logins_of_new_devices_do_not_fill_the_limit_at_slow_operators_without_peers()
     }
     fixture.advance_time(4 * SECOND);
     let account = splitpass_protocol::AccountId::derive(fixture.get_cluster().get_id(), USERNAME);
-    for operator in [4, 5] {
-        let report = fixture.get_node(get_name(operator)).report_attempts(&account).unwrap();
-        assert_eq!(report.attempts.len(), 3, "operator {operator}");
-    }
+    [4, 5]
+        .map(|it| fixture.get_node(get_name(it)).report_attempts(&account).unwrap().attempts.len())
+}
+
+#[test]
+fn logins_of_new_devices_do_not_fill_the_limit_at_slow_operators_without_peers() {
+    let fixture = Fixture::new(0);
+    assert_eq!(log_in_beside_slow_operators_without_peers(&fixture), [3; 2]);
     fixture.crash(get_name(1));
-    fixture.measure_login(&create_client());
+    fixture.measure_login(&fixture.create_routed_client(Udp::Absent, Some(RelayBehavior::Honest)));
+}
+
+/// Clients of 0.4.0 and earlier, and one that exits after its login, deliver no password proof.
+#[test]
+#[should_panic(expected = "correct logins fill the limit at slow operators")]
+fn known_issue_logins_without_a_password_proof_do_not_fill_the_limit_at_slow_operators() {
+    let count_evaluations = |is_proof_lost: bool| {
+        let fixture = Fixture::new(0);
+        fixture.delay_requests(move |_, request| {
+            delay_if(is_proof_lost && matches!(request, Request::ProveAttempts { .. }), NEVER)
+        });
+        log_in_beside_slow_operators_without_peers(&fixture)
+    };
+    assert_eq!(count_evaluations(false), [3; 2]);
+    let counts = count_evaluations(true);
+    assert!(counts.iter().all(|it| *it <= 3), "correct logins fill the limit at slow operators");
 }
 
 /// Operators 3 to 5 are down when the login begins, and its relay forges `hint`.

@@ -281,3 +281,18 @@ fn successor_counts_its_peers_attempts_if_the_predecessor_sends_none() {
     });
     assert_eq!(simulation.block_on(count_evaluations_after_resharding(simulation)), 0);
 }
+
+#[test]
+#[should_panic(expected = "the successor counts guesses that its operator has not answered")]
+fn known_issue_successor_of_an_unreachable_node_counts_only_its_operators_attempts() {
+    let simulation = &start_with_accounts(1);
+    drop_peer_requests(simulation, |sender, receiver, _| {
+        (sender, receiver) == (OWNERS[0], get_name(1))
+    });
+    let evaluation_count = simulation.block_on(count_evaluations_after_resharding(simulation));
+    assert!(
+        evaluation_count > 0,
+        "the successor counts guesses that its operator has not answered"
+    );
+    assert_eq!(evaluation_count, PUBLIC_ATTEMPT_COUNT - 2);
+}
