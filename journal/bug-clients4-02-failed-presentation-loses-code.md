@@ -9,3 +9,5 @@
 - **Rerun:** In Chromium, the script now sees the code after the failed login.
 - **Left:** A page that closes during that last login still loses the code. The login service's page also drops it after a failed request, but the service
   knows that the code is unconfirmed, and offers a new one at each login.
+  `known_issue_unconfirmed_code_outlasts_a_late_login_whose_result_is_discarded` is the expected failure. Keeping the backup until a confirmation would show the code at every
+  login of an application that never confirms it. No fix was tried.

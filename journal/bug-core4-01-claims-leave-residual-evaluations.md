@@ -12,5 +12,7 @@ stopped, the owner got `throttled`.
 **Cost.** Such a login makes one more delivery in the background. Most claims are for accounts with three entries or evaluations.
 
 **Left.** Clients of 0.4.0 and earlier, and one that exits before that delivery, still leave an evaluation. It ends when the operator reaches its peers again.
+Without the proof or its peers, an operator cannot tell which credential the login used. No fix was tried for them.
+`known_issue_logins_without_a_password_proof_do_not_fill_the_limit_at_slow_operators` is the expected failure.
 
 **Test.** `logins_of_new_devices_do_not_fill_the_limit_at_slow_operators_without_peers` left 10 evaluations in place of 3 before the fix. The reproduction now leaves 3, and the owner logs in.

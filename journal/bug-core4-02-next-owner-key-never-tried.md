@@ -17,6 +17,7 @@ at a round trip of 2 s. At 2.5 s it now times out, and it succeeded before. The 
 
 **Wrong guesses.** The first tests passed without the fix: a cluster without `admit` tickets has eight open entries, not six. A last turn back to the first key only delayed the login.
 
-**Left.** A device with more than ten keys, or whose key an outdated save has removed, tries those only after `throttled` before its timeout. By reading, that does not happen beside such an operator.
+**Left.** A device with more than ten keys, or whose key an outdated save has removed, tries those only after `throttled` before its timeout. Beside a silent operator that does not happen, as
+`known_issue_login_tries_its_eleventh_key_beside_a_silent_operator` shows. No fix was tried.
 
 **Rerun.** With the real programs, all 18 logins of the reproduction succeed beside a paused operator, and beside a rebuilding one.

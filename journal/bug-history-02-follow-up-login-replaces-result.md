@@ -12,7 +12,8 @@ such a copy, and returned that login's error.
 the winner no guess. A throttled login gives the write's own error, because the device has the key of each write that it sent.
 
 **Cost.** If the owner's typos have filled the reserved part after an interrupted reset, its repetition gives `invalid_credentials`. A later
-login still returns the code.
+login still returns the code. Without an evaluation, the client cannot tell its own committed reset from a wrong or used code. Reporting `throttled` was this bug, and nothing else was tried.
+`known_issue_repeated_reset_is_not_rejected_after_typos_have_throttled_its_device` is the expected failure.
 
 **Test.** `reset_that_loses_its_version_takes_another_ticket_on_a_throttled_account`,
 `repeated_registration_of_a_throttled_account_is_a_conflict` and `loser_of_a_race_between_devices_costs_the_winner_no_guess`. The

@@ -19,9 +19,18 @@ cannot supply a share. `rotate erase` refuses until all four peers have them. Cl
 **Cost.** Format version 6, and three new requests. 460 bytes per dormant account at each operator. Each retirement reads the dormant accounts' rows four times at its operator, and rewrites them once at each peer.
 That was not timed on a large store. `rotate erase` waits for it, and needs all operators on this release.
 
-**What remains.** The copies are made in the background, so three operators that all lose their disks while a replacement's copies are on their way can still lose shares. An older backup of one operator lacks the
-copies of later erasures.
-
 **Tests.** `password_survives_three_lost_disks_after_a_key_erasure` and `password_survives_the_lost_disks_of_three_replaced_operators` were expected failures. They are now in `recovery::shares::copies`, with tests of a second
 erasure, lying holders, a backup from before a resharding and an earlier release. `passwords_survive_three_lost_disks_right_after_rotate_erase` runs the real programs.
 The tester's script, without its `allow-recovery` steps, gets five `unavailable` from 0.3.0 and five logins now.
+
+## What stays open
+
+No fix was built for either case.
+
+**Three disks are lost while the copies of replacements travel.** A replaced operator has none of its predecessor's keys. It can make a copy only after it has recovered the share, so for a while that share is on its disk alone.
+If that holds for three operators and all three disks are lost, two shares remain, and two must give no test of a password. The interval has no bound while the copies do not arrive.
+The tools could refuse a further replacement until the previous one's copies are stored, as `rotate erase` waits for its own. That would prevent the case, and would also hold back the replacement
+of a breached operator. It was not tried. `known_issue_password_survives_three_lost_disks_before_the_copies_of_replacements_arrive` is the expected failure.
+
+**The only backup is from before three erasures.** It holds the other operators' shares only under keys that they have erased since. An erasure exists so that such bytes open for nobody, and a backup cannot be
+changed afterwards. Copies made in advance, under a key that outlasts the erasure, would undo it. `known_issue_backup_from_before_an_erasure_restores_the_password` is the expected failure.

@@ -44,4 +44,5 @@ after `apply` could have reported it and clients could have set passwords under 
 
 **Two new nodes that reach different peers.** Both updates are signed before any node sees either, and one peer that takes an update spreads it. A reservation at three peers was designed, and not built. If it expires,
 a node that reached one peer just before a partition still forks the chain. If it does not, a split of 2 and 2 blocks the operator until its replacement, as the fork does. Only a further
-consensus protocol avoids both. `known_issue_nodes_of_two_directories_that_reach_different_peers_fork_no_chain` shows it.
+consensus protocol avoids both. `known_issue_nodes_of_two_directories_that_reach_different_peers_fork_no_chain` shows it. Peers of an earlier release take no offer, so any two such nodes
+fork beside them: `known_issue_nodes_of_two_directories_fork_no_chain_beside_peers_of_an_earlier_release`.

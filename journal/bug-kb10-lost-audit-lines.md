@@ -33,4 +33,5 @@ precedes the batch that acts on it. The replies to administrative requests and t
 **Tests.** The three tests in `audit_log::atomicity` restart a node on each prefix of its log around the action, and failed before. The reordered lines and the replies' wait have no test.
 
 **What no log can do.** "administrative request" and "authorized a reset" are written before the node acts or replies, and stay true if it then crashes: it received the one, and
-decided the other. A line cannot be atomic with a message, and the other order would allow an action with no line. A line is lost if the node crashes while both the store and the audit log fail.
+decided the other. A line cannot be atomic with a message, and the other order would allow an action with no line. A line is lost if the node crashes while both the store and the audit log fail, because it then
+has nowhere to write it. `known_issue_line_survives_a_crash_while_the_store_and_the_audit_log_fail` is the expected failure.

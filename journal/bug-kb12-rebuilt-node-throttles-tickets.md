@@ -29,7 +29,8 @@ repetition of the entry, which earlier releases merge away.
 
 ## What remains
 
-- Entries from an earlier release, from before a settings update, or in a cluster that once lacked `admit` count as before, for their hour.
+- Entries from an earlier release, from before a settings update, or in a cluster that once lacked `admit` count as before, for their hour. So do those of a resharded node that cannot reach its predecessor.
+  `known_issue_rebuilt_node_admits_a_ticket_after_an_outsiders_guesses_and_a_settings_update` and `known_issue_successor_of_an_unreachable_node_counts_only_its_operators_attempts` are expected failures.
 - After a lost disk, the node's open part is full once the cluster has answered six guesses, and the owner's typos at other operators count against the owner's part.
   An entry at one source may be a guess of that source, the lost node and the peer that is down. With all four peers it may be a guess of the lost node and one that withholds it. So no entry
   can be left out. The expected failures are `rebuilt_node_admits_a_new_device_after_guesses_that_it_did_not_answer` and `rebuilt_node_admits_the_owner_after_typos_that_it_did_not_answer`.

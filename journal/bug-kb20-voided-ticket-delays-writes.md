@@ -14,7 +14,8 @@ The history checker's excuse now needs two tickets as well.
 **What has no fix.**
 
 - A valid reset must hold back the thief's writes, and an operator cannot tell the thief from the owner. It also cannot tell an abandoned reset from
-  a slow one, so the delay lasts up to 8 s. Each further voided ticket looks like such a race, which `second_voided_ticket_delays_no_change` shows.
+  a slow one, so the delay lasts up to 8 s (`known_issue_abandoned_reset_delays_no_change`). Each further voided ticket looks like such a race, which `second_voided_ticket_delays_no_change` shows.
 - A ticket's time is the provider's and a write's is the operators', with no message between them. Only a ticket that names a version would order
   them exactly, and the provider would then need the account's state. A ticket after a write and one before it can have the same bytes, if two clocks differ. `tickets::known_issues` has both cases.
-- A verification needs three equal answers. While three reachable operators are split by a write, either verdict could be false, so it waits.
+- A verification needs three equal answers. While three reachable operators are split by a write, either verdict could be false, so it waits
+  (`session_is_checked_while_a_write_reaches_the_operators`).

@@ -20,7 +20,8 @@
   version 1, because the copy takes long and must not happen in a login.
 - **Wrong guess:** The first version upgraded a table that a service had open. A language model that tested it showed that the service then stalled.
   The upgrade now needs the table for itself, and is otherwise left out.
-- **Test:** `table::tests::an_import_upgrades_a_table_of_version_1_and_erases_its_deleted_salts`.
+- **Test:** `table::tests::an_import_upgrades_a_table_of_version_1_and_erases_its_deleted_salts`. For a table that no import touches,
+  `known_issue_a_service_erases_the_deleted_salts_of_a_table_of_version_1` is the expected failure.
 
 ## An id with a look-alike character (open)
 

@@ -21,3 +21,11 @@ For five minutes the ticket worked at the operators, which verify it without the
 - **Rejected:** The only writes that the service can authorize would destroy the owner's password. A revocation in memory would end with a restart. Short-lived tickets
   would fail on slow devices, and whenever the service's clock is seconds behind.
 - **Left:** Without three operators of this release, the revocation fails. The command then says so, and the service logs it for an owner's change.
+
+## Without three upgraded operators (open)
+
+Any three operators accept a reset, and they verify its ticket without the provider. So a revocation holds only if three have stored it, and an operator that is unreachable or
+does not know the request stores nothing. Having operators ask the provider would make every reset depend on it, and earlier releases would not ask.
+
+Operators that have a revocation could pass it on, or the service could repeat it in the background. Either would shorten the gap after an outage, and neither closes it against a thief who
+is faster. Nothing was tried. `known_issue_revocation_during_an_outage_of_three_operators_voids_an_earlier_ticket` is the expected failure.

@@ -10,6 +10,7 @@ the lease, every challenge from before the commit is too old for a verifier to s
 
 **Cost.** Such a write waits for the farthest operator. While one is down or slow, or the client is limited to fewer than five, it takes 3 s more, and up to 6 s
 after a recent login. That wait is outside the timeout, and cannot fail. Clients of earlier releases do not wait, and keep the bug.
+`known_issue_operator_that_ignores_its_lease_prolongs_no_password_past_three_acknowledgements` is the expected failure.
 
 **Tests.** `operator_that_ignores_its_lease_does_not_prolong_the_old_password` and `change_waits_for_the_fifth_operator_or_for_a_lease` failed before the fix.
 

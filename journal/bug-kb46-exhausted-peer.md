@@ -17,3 +17,11 @@ operators can still fill the peer threads, which are half of the workers.
 
 **Tests.** `large_responses_that_an_operator_does_not_read_occupy_bounded_memory` and `requests_on_many_connections_get_at_most_half_of_the_peer_threads` failed before.
 The bounds on lists and lines have unit tests, which came with them.
+
+## What stays open
+
+One operator still gets half of the peer threads, and two get all. A node cannot tell that load from an honest rebuild, which sends the same requests and needs the time. Any fixed
+share is therefore one that a malicious operator can use up.
+
+A quarter each would leave half to the honest ones beside two attackers, and would halve what a rebuild can take from one source. Scheduling the operators in turn would cost a rebuild less.
+Neither was tried, and nothing shows that they would fail. No expected failure shows this, because it takes real processor time.

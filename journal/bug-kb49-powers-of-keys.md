@@ -12,4 +12,5 @@
 **What fell outside the argument.** A stolen key could [exceed a small hourly cap](bug-review-03-cap-rounded-up.md), and a voided ticket could
 [delay the owner for minutes](bug-kb20-voided-ticket-delays-writes.md). Both are fixed.
 
-**Test.** `recovery_code_restores_an_account_that_a_password_thief_has_deleted` is expected to fail.
+**Tests.** `registrar_key_alone_takes_no_account_over` and `recovery_code_restores_an_account_that_a_password_thief_has_deleted` are expected to fail.
+The relay and the import have none.

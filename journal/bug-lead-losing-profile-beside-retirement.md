@@ -11,7 +11,8 @@ agreed on the other profile, and the password got `invalid_credentials` for good
 document in a peer's request, and fetches it after its own next heartbeat.
 
 **Cost.** One more poll, of at most 2 s, when a node gets both at once. A node that cannot open connections does not get them from its peers' requests. During a split the retirement
-spreads alone, as it already could from the signer's own nodes. If the missing operator holds neither proposal and hears of the retirement first, it refuses both, and the split outlasts its return. That follows from the code and has no test.
+spreads alone, as it already could from the signer's own nodes. If the missing operator holds neither proposal and hears of the retirement first, it refuses both, and the split outlasts its return. No fix was tried for that, and
+`known_issue_split_beside_a_signers_retirement_ends_when_the_missing_operator_returns` shows it.
 
 **Test.** `password_that_is_set_after_a_signers_retirement_during_a_split_of_argon2_profiles_logs_in` failed before, with `invalid_credentials`. The earlier bug's two scripts still pass: the one for `accept-data-loss` with `--three`, and the other with and without `--no-outage`.
 

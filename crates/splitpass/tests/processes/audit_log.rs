@@ -171,3 +171,26 @@ fn lines_that_record_no_write_survive_a_crash_too() {
     starts.sort();
     assert_eq!(starts, [false, true]);
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+#[should_panic(expected = "a crash loses a line that neither the store nor the log could write")]
+fn known_issue_line_survives_a_crash_while_the_store_and_the_audit_log_fail() {
+    let cluster = TestCluster::create(Default::default());
+    let path = start_with_full_audit_log(&cluster);
+    cluster.register("alice", PASSWORD).assert_result("ok");
+    let count_unwritten_lines = || read_metric(&cluster, "splitpass_audit_log_unwritten_lines");
+    cluster.set_disk_full(1, 1, true);
+    let line_count = count_unwritten_lines();
+    cluster.with_node(1, 1, |node| node.send_signal(Signal::HUP));
+    wait_until("the reload's line is queued", || count_unwritten_lines() > line_count);
+    cluster.kill_node(1, 1);
+    fs::remove_file(&path).unwrap();
+    cluster.start_node(1, 1);
+    wait_until("the stored lines are repeated", || count_write_lines(&path) > 0);
+    cluster.stop_node(1, 1);
+    assert!(
+        fs::read_to_string(&path).unwrap().contains("reloaded"),
+        "a crash loses a line that neither the store nor the log could write"
+    );
+}
