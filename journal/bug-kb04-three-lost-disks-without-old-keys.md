@@ -27,7 +27,7 @@ The tester's script, without its `allow-recovery` steps, gets five `unavailable`
 
 No fix was built for either case.
 
-**Three disks are lost while the copies of replacements travel.** A replaced operator has none of its predecessor's keys. It can make a copy only after it has recovered the share, so for a while that share is on its disk alone.
+**Three disks are lost while the copies of replacements travel.** A replaced operator normally has none of its predecessor's keys. It can make a copy only after it has recovered the share, so for a while that share is on its disk alone.
 If that holds for three operators and all three disks are lost, two shares remain, and two must give no test of a password. The interval has no bound while the copies do not arrive.
 The tools could refuse a further replacement until the previous one's copies are stored, as `rotate erase` waits for its own. That would prevent the case, and would also hold back the replacement
 of a breached operator. It was not tried. `known_issue_password_survives_three_lost_disks_before_the_copies_of_replacements_arrive` is the expected failure.

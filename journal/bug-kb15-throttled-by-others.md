@@ -17,7 +17,7 @@ release's change had the same rule, which a test caught, and now relies on the i
 
 ## What has no fix
 
-**A client from before 0.3.0** seals a new key into the credential's envelope, which no node can open or change. Nothing was tried, and no expected failure shows it.
+**A client from before 0.3.0** wraps a new device key under the new credential's export key, which no node has, so no node can keep the old one. Nothing was tried, and no expected failure shows it.
 
 **A new device** has nothing that a botnet lacks, except the password, and an operator cannot tell a blinded password from a guess. Any entry that is held for it is one
 that the botnet takes. A ticket or the recovery code is that difference.

@@ -4,7 +4,7 @@
 
 **Symptom.** Logins that began around the first node's stop timed out. Three nodes shared their cores with another benchmark. The two runs on other cores had no failure.
 
-**Cause.** By that check's account, the remaining nodes were overloaded. With one operator stopped, a login needs three of four, so at least two of the three starved nodes must answer it.
+**Cause.** By that check's account, the remaining nodes were overloaded.
 
 **Why it stays.** No rule of the upgrade can supply processor time that those nodes lack. What they do with too little is the subject of
 [the goodput in an overload](bug-kb34-goodput-at-ten-times.md) and [the time after one](bug-kb33-slow-after-an-overload.md), which record their attempts.

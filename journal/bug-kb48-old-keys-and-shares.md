@@ -39,7 +39,6 @@ liars, by a write to every dormant account. That is a distributed resharing prot
 **The argument holds only for one round trip.** A first request can be sealed to nothing but a key that the operator already holds. Short-lived keys would shrink the exposure, at the cost of a
 round trip to fetch one, and an ephemeral key in the reply would protect the later messages. Neither was built: both change the messages, and nodes must keep the epoch's key for released clients. The first request already names the account, and the token travels under the OPAQUE session key, so the ephemeral key would hide little but a write's credential. Opened traffic shows what that one operator saw, which tests no password.
 
-So a partial fix exists, and none was tried. A whole one is impossible within a login's two round trips, unless the client already has a short-lived key of each operator: whatever
-the operator can open from a first request and its stored keys, a later thief of those keys can open too.
+So a fix is possible, and none was tried. It stays open for its cost: a new message format, and a third round trip for a client that has no current short-lived key.
 
 `known_issue_transport_key_that_is_stolen_an_hour_after_a_login_opens_none_of_its_requests` is an expected failure.
