@@ -12,7 +12,8 @@ The wait alone would have made every typo last 10 s for as long as one operator'
 evaluations the client does not ask: the reports would give one liar a new way to a wrong answer, beside two slow operators without peers.
 
 **Cost.** A wrong password takes the whole timeout in these cases: two operators drop packets; one has done so for under 10 s; one is silent only toward this client; or one is silent while another runs
-release 0.3.0 or earlier. In a longer outage of one operator it takes 1.75 s and one more round trip.
+release 0.3.0 or earlier. In a longer outage of one operator it takes 1.75 s and one more round trip. A shorter wait is the bug above, because a silent operator looks like a slow one.
+`wrong_password_beside_two_silent_operators_is_reported_before_the_timeout` is the expected failure.
 
 **Tests.** `fast_liar_beside_two_slow_operators_blocks_no_login` and `client::login::outages`. The expected failures with the same faults passed, and are deleted.
 Three tests of a typo's duration changed: two let the operator's outage last 13 s first, and one lets a timeout of 2 s run out.
