@@ -56,3 +56,6 @@ On slow links that [never ended](bug-kb21-approvals-on-slow-links.md) at first.
 An approval is lost if one peer lacks it when its disk is lost. Three peers would suffice only if a withdrawal needed all four: two of the three
 may be liars that hide it, and a revived approval is worse than a lost one. Signatures do not help, because a liar can withhold the later one. The expected failure is
 `known_issue_approval_survives_a_rebuild_before_it_has_reached_all_peers`.
+
+After a lost disk, the cap counts an account's repeated resets once, because the node rebuilds its count from each record's last reset. An exact count needs the peers' accepted tickets, which is a
+new request. No fix was tried. The expected failure is `known_issue_cap_counts_repeated_resets_of_one_account_after_lost_disks`.
