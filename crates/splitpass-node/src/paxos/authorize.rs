@@ -209,6 +209,10 @@ impl Node {
                 MAX_APPROVAL_LIFETIME.as_secs()
             )));
         }
+        // The fetch can show that this is the first approval, which needs no acknowledgement by peers.
+        if !lifetime.is_zero() {
+            takeover::fetch_pending_approvals(self, self.get_partition(&account)).await;
+        }
         repair::sync_account(self, account).await;
         let expiry = self.get_trusted_time()? + lifetime;
         let record: Option<LoginRecord> = {

@@ -64,7 +64,8 @@ pub(super) async fn fetch_copies(
     fetch_common_copies(node, partition, claim, &peers, TAKEOVER_FETCH_TIMEOUT).await
 }
 
-/// Returns the approvals in `partition` on which `peers` agree, or `None` if one or all did not answer.
+/// Returns the approvals in `partition` on which `peers` agree, or `None` if that depends on one that did
+/// not answer, or if `peers` is empty.
 pub(super) async fn fetch_common_copies(
     node: &Node,
     partition: Partition,
@@ -78,16 +79,16 @@ pub(super) async fn fetch_common_copies(
         let request = PeerRequest::GetApprovals { partition, claim: claim.clone() };
         match call(node, peer, node.get_holder(cluster, peer, partition), request, timeout).await {
             Ok(PeerResponse::Approvals(list)) if (1..=MAX_COPY_COUNT).contains(&list.len()) => {
-                Ok(list)
+                Ok(Some(list))
             }
-            Ok(_) | Err(PeerError::Refused(Refusal::InvalidRequest(_))) => Err(Some(Vec::new())),
-            Err(_) => Err(None),
+            Ok(_) | Err(PeerError::Refused(Refusal::InvalidRequest(_))) => Err(()),
+            Err(_) => Ok(None),
         }
     };
-    let lists = match try_join_all(peers.iter().copied().map(fetch_list)).await {
-        Ok(lists) => lists,
-        Err(result) => return result,
+    let Ok(lists) = try_join_all(peers.iter().copied().map(fetch_list)).await else {
+        return Some(Vec::new());
     };
+    let lists: Vec<_> = lists.into_iter().collect::<Option<_>>()?;
     // The peers may have different repetitions of one approval. The lowest version is the strictest.
     let find_common = |ApprovalCopy { approval, .. }| {
         lists[1..].iter().try_fold(approval, |common: ExportedApproval, list| {

@@ -26,7 +26,8 @@ const MAX_CONCURRENCY: usize = 16;
 
 #[derive(Default)]
 pub(super) struct ApprovalRepair {
-    /// The claim to each partition whose takeover lacked a peer's copies, or preceded the node's start.
+    /// The claim to each partition whose takeover did not fetch all peers' copies, or preceded the
+    /// node's start.
     pending_claims: Mutex<BTreeMap<Partition, SignedClaim>>,
     /// On the monotonic clock.
     next_pass_time: Mutex<Duration>,
@@ -57,6 +58,18 @@ pub(crate) fn has_pending_approvals(node: &Node, partition: Partition) -> bool {
     node.takeover.approval_repair.pending_claims.lock().contains_key(&partition)
 }
 
+/// Tries once to restore the approvals in `partition`, if [`has_pending_approvals`] holds.
+pub(crate) async fn fetch_pending_approvals(node: &Node, partition: Partition) {
+    let pending_claims = &node.takeover.approval_repair.pending_claims;
+    let Some(claim) = pending_claims.lock().get(&partition).cloned() else { return };
+    if restore_approvals(node, partition, &claim).await.is_some() {
+        let mut claims = pending_claims.lock();
+        if claims.get(&partition) == Some(&claim) {
+            claims.remove(&partition);
+        }
+    }
+}
+
 pub(super) fn is_pass_due(node: &Node) -> bool {
     node.environment.get_monotonic_time() >= *node.takeover.approval_repair.next_pass_time.lock()
 }
@@ -66,16 +79,9 @@ pub(super) fn is_pass_due(node: &Node) -> bool {
 pub(super) async fn run_pass(node: Arc<Node>) {
     let (node, repair) = (&*node, &node.takeover.approval_repair);
     *repair.next_pass_time.lock() = node.environment.get_monotonic_time() + PASS_INTERVAL;
-    let pending_claims = repair.pending_claims.lock().clone();
-    stream::iter(pending_claims)
-        .for_each_concurrent(MAX_CONCURRENCY, |(partition, claim)| async move {
-            if restore_approvals(node, partition, &claim).await.is_some() {
-                let mut claims = repair.pending_claims.lock();
-                if claims.get(&partition) == Some(&claim) {
-                    claims.remove(&partition);
-                }
-            }
-        })
+    let partitions: Vec<_> = repair.pending_claims.lock().keys().copied().collect();
+    stream::iter(partitions)
+        .for_each_concurrent(MAX_CONCURRENCY, |partition| fetch_pending_approvals(node, partition))
         .await;
 
     let rows = node.store.scan_remaining(Table::Approvals, &[0; 32], &[0xff; 32]);

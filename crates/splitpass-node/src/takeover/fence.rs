@@ -87,7 +87,8 @@ async fn transfer_and_serve<F: Future<Output = Result<u32, PeerError>>>(
             && let Ok(state) = predecessor.fetch_operator_state(node, partition).await
         {
             let log = attempts::fetch_predecessor_log(node, partition, &predecessor).await;
-            return (Some(state), log, Some(Vec::new()));
+            // The predecessor may itself have had copies left to fetch.
+            return (Some(state), log, None);
         }
         (None, None, approval_copies::fetch_copies(node, partition, signed).await)
     };

@@ -33,7 +33,7 @@ use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::StoreError;
 
 pub(crate) use self::approval_copies::{advance_approval_copies, send_approval_copy};
-pub(crate) use self::approval_repair::has_pending_approvals;
+pub(crate) use self::approval_repair::{fetch_pending_approvals, has_pending_approvals};
 pub(crate) use self::loss_epoch::SigningContext;
 pub use self::messages::{
     ApprovalCopy, AttemptWatermark, ExportRequest, ExportedApproval, OperatorState, PeerRequest,

@@ -24,9 +24,12 @@ impl Fixture {
     }
 
     fn approve_reset(&self, operator: u8, lifetime: Duration) -> Result<(), Refusal> {
+        self.approve_reset_at(get_name(operator), lifetime)
+    }
+
+    fn approve_reset_at(&self, name: NodeName, lifetime: Duration) -> Result<(), Refusal> {
         let account = AccountId::derive(self.simulation.get_cluster().get_id(), USERNAME);
-        let (node, key) =
-            (self.simulation.get_node(get_name(operator)), self.code.derive_key(&account));
+        let (node, key) = (self.simulation.get_node(name), self.code.derive_key(&account));
         self.simulation.block_on(node.approve_reset(account, key.get_public_key(), lifetime))
     }
 
@@ -289,4 +292,53 @@ fn withdrawal_succeeds_on_slow_links() {
     set_slow_links(&fixture.simulation);
     fixture.simulation.advance_time(MINUTE);
     assert_eq!(fixture.approve_reset(1, Duration::ZERO), Ok(()));
+}
+
+/// Rebuilds operator 1 while operator 5 is down, and moves its partitions to another node before it
+/// can fetch its approval.
+fn reshard_before_fetch(seed: u64) -> Fixture {
+    let fixture = Fixture::new(seed);
+    crash_nodes(&fixture.simulation, &[5]);
+    fixture.rebuild_operator(1);
+    add_node(&fixture.simulation, NodeName::new(1, 2), &[2]);
+    fixture.simulation.advance_time(MINUTE);
+    fixture
+}
+
+#[test]
+fn approval_survives_a_resharding_of_a_rebuilt_node_that_has_yet_to_fetch_it() {
+    let fixture = reshard_before_fetch(15);
+    start_nodes(&fixture.simulation, &[5]);
+    fixture.simulation.advance_time(2 * MINUTE);
+    assert_eq!(fixture.reset_password(), "ok");
+}
+
+#[test]
+fn replacement_of_an_unfetched_approval_needs_three_peers_after_a_resharding() {
+    let mut fixture = reshard_before_fetch(16);
+    fixture.code = fixture.simulation.scheduler.sample(RecoveryCode::generate);
+    crash_nodes(&fixture.simulation, &[4]);
+    let result = fixture.approve_reset_at(NodeName::new(1, 2), MINUTE);
+    assert!(matches!(result, Err(Refusal::NotReady(it)) if it.contains("has taken effect")));
+}
+
+#[test]
+fn rebuilt_node_that_starts_first_approves_once_three_operators_run() {
+    let fixture @ Fixture { simulation, .. } = &Fixture::new(17);
+    fixture.rebuild_operator(4);
+    crash_nodes(simulation, &[1, 2, 3, 4, 5]);
+    for operator in [4, 1, 2] {
+        simulation.start(get_name(operator));
+        simulation.advance_time(4 * SECOND);
+    }
+    assert_eq!(fixture.approve_reset(4, MINUTE), Ok(()));
+}
+
+#[test]
+fn first_approval_after_a_resharding_needs_only_three_operators() {
+    let fixture @ Fixture { simulation, .. } = &Fixture::new(18);
+    add_node(simulation, NodeName::new(4, 2), &[2]);
+    simulation.block_on(simulation.wait_until_ready());
+    crash_nodes(simulation, &[3, 5]);
+    assert_eq!(fixture.approve_reset_at(NodeName::new(4, 2), MINUTE), Ok(()));
 }
