@@ -176,6 +176,18 @@ fn approval_survives_a_restart_of_a_rebuilt_node_that_has_yet_to_fetch_it() {
 }
 
 #[test]
+fn approval_survives_a_restart_of_a_rebuilt_node_just_before_its_last_peer_returns() {
+    let fixture = Fixture::new(4);
+    crash_nodes(&fixture.simulation, &[5]);
+    fixture.rebuild_operator(1);
+    fixture.simulation.advance_time(5 * SECOND);
+    fixture.simulation.restart(get_name(1));
+    start_nodes(&fixture.simulation, &[5]);
+    fixture.simulation.advance_time(2 * MINUTE);
+    assert_eq!(fixture.reset_password(), "ok");
+}
+
+#[test]
 fn replacement_of_an_unfetched_approval_needs_three_peers_after_a_restart() {
     let mut fixture = restart_before_fetch(10);
     fixture.code = fixture.simulation.scheduler.sample(RecoveryCode::generate);
