@@ -44,7 +44,7 @@ and reported success without three peers.
 ended the approval. The node stops asking as soon as the reachable peers agree on none that it lacks.
 
 **Cost.** Four requests for each such partition and start. Until they are answered, normally at once and otherwise in a pass every 30 s, a first approval needs three peers as a withdrawal does.
-On slow links that [never ended](bug-kb21-approvals-on-slow-links.md) at first.
+At first that [never ended on slow links](bug-kb21-approvals-on-slow-links.md), and [failed approvals after a start](bug-nodefix4-02-first-approval-fails-after-start.md).
 
 **Tests.** `approval_survives_a_restart_of_a_rebuilt_node_that_has_yet_to_fetch_it` and `replacement_of_an_unfetched_approval_needs_three_peers_after_a_restart` failed before the fix.
 `restart_restores_no_withdrawn_or_replaced_approval` and `restart_restores_no_used_approval` guard the other direction.
