@@ -15,7 +15,7 @@ at a round trip of 2 s. At 2.5 s it now times out, and it succeeded before. The 
 
 **Tests.** The three `login_tries_its_next_key_*` tests in `client::owner_keys` failed before the fix. `login_without_a_valid_key_still_succeeds_through_a_distant_operator` guards the cost.
 
-**Wrong guesses.** The first tests passed without the fix: a cluster without `admit` tickets has eight open entries, not six. A last turn back to the first key only delayed the login.
+**Wrong guesses.** The first tests passed without the fix: a cluster without `admit` tickets has eight open entries, not six. A last turn back to the first key seemed only to delay the login, but [it is needed](bug-clientfix4-01-login-stays-on-throttled-key.md).
 
 **Left.** A device with more than ten keys, or whose key an outdated save has removed, tries those only after `throttled` before its timeout. Beside a silent operator that does not happen, as
 `known_issue_login_tries_its_eleventh_key_beside_a_silent_operator` shows. No fix was tried.

@@ -308,6 +308,7 @@ impl Login {
             state.reachability = delivery.get_reachability(now, conditions);
             state.last_carrier_time = delivery.silence.last_carrier_time;
         }
+        self.state.record_throttling();
         let operation = &self.exchange.operation;
         let max_age = operation.cluster.get_settings().get_context_lifetime() / 3;
         self.state.is_timestamp_fresh =
@@ -328,10 +329,7 @@ impl Login {
             self.exchange.operation.client.spawn(task);
         }
         match key_change {
-            Some(KeyChange::Rotate) => {
-                self.state.owner_keys.rotate_right(1);
-                self.state.key_rotation_count += 1;
-            }
+            Some(KeyChange::Rotate) => self.state.owner_keys.rotate_right(1),
             Some(KeyChange::Discard) => drop(self.state.owner_keys.pop()),
             None => {}
         }

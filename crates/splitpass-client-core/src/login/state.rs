@@ -22,8 +22,8 @@ pub(super) struct State {
     pub is_timestamp_fresh: bool,
     /// The next context uses the last. The others are tried if the login is throttled.
     pub owner_keys: Vec<PublicSigningKey>,
-    /// How often `owner_keys` has been rotated.
-    pub key_rotation_count: usize,
+    /// The owner keys in the order of their first use, and the operators that have throttled each.
+    pub used_keys: Vec<(PublicSigningKey, OperatorSet)>,
     /// Whether a rejection waits for silent operators until the timeout.
     pub requires_all_answers: bool,
     /// The operators that all members of a rejection report as silent, once they were asked.
@@ -145,7 +145,7 @@ impl State {
             context,
             is_timestamp_fresh: true,
             owner_keys: Vec::new(),
-            key_rotation_count: 0,
+            used_keys: Vec::new(),
             requires_all_answers: false,
             outages: None,
             awaited_operator: None,
@@ -223,6 +223,27 @@ impl State {
         self.has_disagreement |=
             self.operators.iter().any(|it| it.has_other_tag(context, version_tag));
         self.get_operator_mut(operator).version_tag = Some((context, version_tag));
+    }
+
+    /// Adds the current refusals to `used_keys`.
+    pub fn record_throttling(&mut self) {
+        let Some(key) = self.context.owner_key else { return };
+        let index = self.find_used_key(&key).unwrap_or_else(|| {
+            self.used_keys.push((key, OperatorSet::default()));
+            self.used_keys.len() - 1
+        });
+        let (earlier, current) = (self.used_keys[index].1, self.list_throttling());
+        self.used_keys[index].1 =
+            OperatorSet::from_fn(|it| earlier.contains(it) || current.contains(it));
+    }
+
+    pub fn find_used_key(&self, key: &PublicSigningKey) -> Option<usize> {
+        self.used_keys.iter().position(|it| it.0 == *key)
+    }
+
+    /// Returns the operators that have throttled their latest request.
+    pub fn list_throttling(&self) -> OperatorSet {
+        self.list_operators(|it| matches!(it.get_current_reply(), Some(Reply::Throttled { .. })))
     }
 
     /// Discards the answers, which do not combine with those under `context`.

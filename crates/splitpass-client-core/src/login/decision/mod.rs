@@ -153,20 +153,32 @@ fn select_stall_action(state: &State, now: Duration) -> Action {
 
 /// Returns whether an operator throttles the key, and a quorum without `unable` needs one that refuses
 /// or has been silent for [`REQUEST_TIMEOUT`], or the version tags differ.
-///
-/// Each other key gets one such turn, because a new context discards a slow operator's answer.
 fn should_try_next_key(state: &State, unable: OperatorSet, now: Duration) -> bool {
-    let is_throttling =
-        |it: &OperatorState| matches!(it.get_current_reply(), Some(Reply::Throttled { .. }));
     let excluded = OperatorSet::from_fn(|operator| {
         let own = state.get_operator(operator);
         unable.contains(operator)
             || own.get_current_reply().is_some_and(|reply| reply != Reply::Accepted)
             || own.last_carrier_time.is_some_and(|time| now >= time + REQUEST_TIMEOUT)
     });
-    state.key_rotation_count + 1 < state.owner_keys.len()
-        && state.operators.iter().any(is_throttling)
+    has_better_key(state)
+        && !state.list_throttling().is_empty()
         && (state.has_disagreement || !has_quorum_without(state, excluded))
+}
+
+/// Returns whether another key is unused, or fewer operators have throttled it. Between equally many
+/// but different operators, the earlier key is better.
+///
+/// The changes must end, because a new context discards a slow operator's answer.
+fn has_better_key(state: &State) -> bool {
+    let get_rank = |index: usize| (state.used_keys[index].1.count(), index);
+    let current = state.context.owner_key.and_then(|key| state.find_used_key(&key));
+    state.owner_keys.iter().any(|key| match state.find_used_key(key).zip(current) {
+        Some((other, current)) => {
+            state.used_keys[other].1 != state.used_keys[current].1
+                && get_rank(other) < get_rank(current)
+        }
+        None => true,
+    })
 }
 
 fn select_retry(state: &State, now: Duration) -> Retry {

@@ -123,3 +123,33 @@ fn known_issue_login_tries_its_eleventh_key_beside_a_silent_operator() {
     assert!(!is_refused, "the login tries only the ten latest keys");
     assert_eq!(error, None);
 }
+
+/// Operators 1 to 3 admit the valid key, but the first of them is late. Two operators throttle the other key.
+#[test]
+fn login_returns_to_the_key_that_the_fewest_operators_throttle() {
+    let fixture = Fixture::new(6);
+    let mut device = DeviceState::default();
+    fixture.log_in_with(&fixture.client, PASSWORD, Some(&mut device)).0.unwrap();
+    fixture.block_on(fixture.client.wait_until_idle());
+    let guesser = fixture.create_client_through(&[2, 4, 5]);
+    for index in 0..OPEN_ENTRY_COUNT {
+        let result = fixture.log_in_with(&guesser, &format!("wrong {index}"), None).0;
+        assert_eq!(result.err(), Some(ClientError::InvalidCredentials));
+    }
+    device.pending_device_key = Some(SigningKey::from_seed(&[1; 32]));
+    let scheduler = Arc::clone(&fixture.scheduler);
+    let resume_time = scheduler.get_elapsed_time() + 5 * SECOND / 2;
+    fixture.intercept(
+        move |operator, _| match operator {
+            1 => resume_time.saturating_sub(scheduler.get_elapsed_time()),
+            _ => delay_if(operator == 5, NEVER),
+        },
+        |operator, reply| {
+            if let (4, Ok(Response::Start(response))) = (operator, &reply.result) {
+                let version_tag = response.version_tag;
+                reply.result = Err(Refusal::Throttled { retry_after_s: 3600, version_tag });
+            }
+        },
+    );
+    assert_eq!(fixture.log_in_with(&fixture.client, PASSWORD, Some(&mut device)).0.err(), None);
+}
