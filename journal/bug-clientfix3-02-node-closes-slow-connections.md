@@ -16,7 +16,7 @@ The eviction after 750 ms also closed the idle ones.
 | With the later eviction alone | 0 of 1 | 0 of 3 | 0 of 2 | 0 of 1 |
 | With the fix | 2 of 2 | 4 of 4 | 2 of 3 | 0 of 2 |
 
-**Cost.** A cancelled request, even a download, can continue for up to 10 s on a slow link, and keeps the process alive until then.
+**Cost.** A cancelled request, even a download, can continue for up to 5 s on a slow link, and keeps the process alive until then.
 
 **Tests.** "idle connections stay open on a slow link" and "the connections of cancelled requests stay open on a slow link" in `sdk/test/network.test.js` failed before their parts of the fix.
 

@@ -153,14 +153,15 @@ test("a call succeeds although all idle connections have fallen silent", async (
   assert.ok(droppedByteCount > 0, "the login took no silent connection");
 });
 
-/** Returns the URL of a link to the relay with a round trip of 900 ms, and its idle connections. */
-async function openSlowLink(context) {
+/** Returns the URL of a link to the relay with the given round trip, and its idle connections. */
+async function openSlowLink(context, getRoundTripMs = () => 900) {
   const sockets = new Set();
   const link = net.createServer((socket) => {
     const upstream = net.connect(cluster.relayPort, LOOPBACK.address);
     for (const end of [socket, upstream]) end.on("error", () => undefined);
     sockets.add(socket.on("close", () => sockets.delete(socket) && upstream.destroy()));
-    socket.pipe(upstream).on("data", (bytes) => setTimeout(() => socket.write(bytes), 900));
+    socket.pipe(upstream);
+    upstream.on("data", (bytes) => setTimeout(() => socket.write(bytes), getRoundTripMs()));
   });
   await once(link.listen(0, LOOPBACK.address), "listening");
   context.after(() => {
@@ -168,7 +169,7 @@ async function openSlowLink(context) {
     link.close();
   });
   const url = `http://${LOOPBACK.address}:${link.address().port}`;
-  const client = await createClient({ relay: url, transport: "relay" });
+  const client = await createClient({ relay: url, transport: "relay", timeoutMs: 30_000 });
   const fail = (_, index) =>
     assert.rejects(client.login(`distant-${index}`, PASSWORD), { code: "invalid_credentials" });
   await Promise.all(Array.from({ length: 20 }, fail));
@@ -193,6 +194,19 @@ test("the connections of cancelled requests stay open on a slow link", async (co
   const usedSockets = [...byteCounts.keys()].filter((it) => it.bytesRead > byteCounts.get(it));
   assert.ok(usedSockets.length > 0, "no connection was reused");
   assert.equal(usedSockets.filter((socket) => socket.destroyed).length, 0);
+});
+
+test("a call succeeds although the connections of a slow link have fallen silent", async (context) => {
+  let roundTripMs = 2600;
+  const { url, byteCounts } = await openSlowLink(context, () => roundTripMs);
+  roundTripMs = 0;
+  // The responses that are still under way must arrive first.
+  await sleep(2600);
+  for (const socket of byteCounts.keys()) socket.unpipe().resume();
+  const client = await createClient({ relay: url, transport: "relay", timeoutMs: 10_000 });
+  await client.login("alice", PASSWORD);
+  const usedSockets = [...byteCounts.keys()].filter((it) => it.bytesRead > byteCounts.get(it));
+  assert.ok(usedSockets.length > 0, "the login took no silent connection");
 });
 
 test("a returning device proves its priority token in the ClientHello", async (context) => {

@@ -5,20 +5,21 @@ use std::collections::hash_map::Entry;
 use std::error::Error;
 use std::net::IpAddr;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use base64::Engine as _;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use futures::channel::oneshot;
-use futures::future::{Either, OptionFuture, select};
+use futures::future::{Either, OptionFuture, join, select};
 use http::header::{AUTHORIZATION, PROXY_AUTHORIZATION};
 use http::uri::Authority;
 use http::{Method, Request, Uri};
 use http_body_util::{BodyExt as _, Full, LengthLimitError, Limited};
 use hyper::body::Incoming;
 use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::capture_connection;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
@@ -86,7 +87,7 @@ impl Pool {
 
     /// Posts `body`, and returns once the head of the response has arrived.
     pub async fn send_request(&self, url: &str, body: Vec<u8>) -> Result<Incoming, CarrierError> {
-        let request = build_request(url, body).map_err(|error| describe_error(&*error))?;
+        let mut request = build_request(url, body).map_err(|error| describe_error(&*error))?;
         let authority = request.uri().authority().cloned();
         if let Some((time, None)) = self.servers.lock().get_mut(&authority) {
             *time = Instant::now();
@@ -94,17 +95,23 @@ impl Pool {
         let shared_client = self.find_client(&authority);
         let (latency, client) = (shared_client.clone())
             .unwrap_or_else(|| (Duration::ZERO, Arc::new(self.create_client())));
+        let (mut connection, send_time) = (capture_connection(&mut request), OnceLock::new());
         let (start_time, response) = (Instant::now(), client.request(request));
-        let eviction = self.evict_silent_client(&client, latency);
+        let record_send_time = async {
+            drop(connection.wait_for_connection_metadata().await);
+            send_time.get_or_init(Instant::now);
+        };
+        let eviction = join(record_send_time, self.evict_silent_client(&client, latency));
         // The request may be dropped before `eviction` is due, if its call has a short timeout.
         let cancellation = scopeguard::guard((), |()| {
-            if start_time.elapsed() >= (2 * latency).max(SERVER_SILENCE_TIMEOUT) {
+            let delay = (2 * latency).max(SERVER_SILENCE_TIMEOUT);
+            if send_time.get().is_some_and(|time| time.elapsed() >= delay) {
                 self.evict_client(&client, start_time);
             }
         });
         let response = match select(response, Box::pin(eviction)).await {
             Either::Left((response, _)) => response,
-            Either::Right(((), response)) => response.await,
+            Either::Right((_, response)) => response.await,
         };
         ScopeGuard::into_inner(cancellation);
         let body = response.map_err(|error| match describe_error(&error) {
@@ -371,6 +378,19 @@ mod tests {
         pool.clients.lock().values_mut().for_each(|entry| entry.1 = latency);
         timeout(3 * latency, pool.post(&url, Vec::new(), 2)).await.unwrap_err();
         expect_new_connection(&pool, &listener, &url).await;
+    }
+
+    #[tokio::test]
+    async fn request_that_is_cancelled_while_it_connects_evicts_no_connection() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let (pool, _streams) = fill_pool(&listener, &url, 1).await;
+        let latency = Duration::from_secs(1);
+        pool.clients.lock().values_mut().for_each(|entry| entry.1 = latency);
+        // It has the same server, but needs a new connection, whose TLS handshake gets no reply.
+        let tls_url = url.replace("http:", "https:");
+        timeout(5 * latency / 2, pool.post(&tls_url, Vec::new(), 2)).await.unwrap_err();
+        assert_eq!(pool.clients.lock().len(), 1);
     }
 
     #[tokio::test]

@@ -14,8 +14,8 @@ const MAX_REQUEST_COUNT = 128;
 
 /** How long a request waits before idle connections are closed. The first retry follows after 1 s. */
 const SILENCE_TIMEOUT_MS = 750;
-/** Bounds that wait on a slow link. */
-const MAX_SILENCE_TIMEOUT_MS = 10_000;
+/** Bounds that wait on a slow link. Half of the default timeout must remain for a retry. */
+const MAX_SILENCE_TIMEOUT_MS = 5000;
 
 /** Node.js passes a request's options to its agent. */
 interface ConnectOptions extends http.RequestOptions {
