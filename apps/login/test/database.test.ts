@@ -4,7 +4,8 @@ import assert from "node:assert/strict";
 import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
 
-import { sql } from "kysely";
+import { Kysely, sql } from "kysely";
+import pg from "pg";
 
 import { createTemporaryDirectory } from "../../../sdk/test/support/processes.js";
 import { Accounts } from "../src/server/accounts.js";
@@ -15,6 +16,7 @@ import {
   openDatabase,
 } from "../src/server/database.js";
 import { listMissingMigrations, migrateDatabase } from "../src/server/migrator.js";
+import { ConfiguredPostgresDialect } from "../src/server/transactions.js";
 import { Deployment, waitUntil } from "./support/deployment.js";
 import { startPostgresql } from "./support/postgresql.js";
 import { TcpProxy } from "./support/proxy.js";
@@ -175,6 +177,15 @@ describe("PostgreSQL", () => {
       .transaction()
       .execute((transaction) => query.execute(transaction));
     assert.deepEqual(rows, [{ statement: "5s", idle: "5s" }]);
+  });
+
+  it("rolls back a transaction whose setup fails", async () => {
+    const pool = new pg.Pool({ connectionString: getUrl({}), max: 1 });
+    const dialect = new ConfiguredPostgresDialect({ pool }, "SELECT 1 / 0");
+    await using database = new Kysely({ dialect });
+    const result = database.transaction().execute(() => Promise.resolve());
+    await assert.rejects(result, { code: "22012" });
+    await sql`SELECT`.execute(database);
   });
 
   it("closes a connection that cannot write", async () => {

@@ -46,6 +46,8 @@ export class ConfiguredPostgresDialect extends PostgresDialect {
   }
 }
 
+type PostgresConnection = Parameters<PostgresDriver["rollbackTransaction"]>[0];
+
 class ConfiguredPostgresDriver extends PostgresDriver {
   constructor(
     config: PostgresDialectConfig,
@@ -54,8 +56,15 @@ class ConfiguredPostgresDriver extends PostgresDriver {
     super(config);
   }
 
-  override async beginTransaction(connection: DatabaseConnection): Promise<void> {
-    await connection.executeQuery(CompiledQuery.raw(`BEGIN; ${this.setupSql}`));
+  override async beginTransaction(connection: PostgresConnection): Promise<void> {
+    try {
+      await connection.executeQuery(CompiledQuery.raw(`BEGIN; ${this.setupSql}`));
+    } catch (error) {
+      // Kysely does not roll back after this method fails, although `BEGIN` may have succeeded.
+      // It discards the connection if the rollback fails too.
+      await this.rollbackTransaction(connection).catch(() => undefined);
+      throw error;
+    }
   }
 }
 
