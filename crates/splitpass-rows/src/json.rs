@@ -61,7 +61,35 @@ pub(crate) fn parse_fields(text: &str, columns: &[Column]) -> Cells {
 }
 
 impl Members {
+    /// Returns the text of the column's member, or of Keycloak's attribute for it.
     fn get_text(&self, column: Column) -> Result<String, FormatError> {
+        let text = self.get_member_text(column)?;
+        let mut attributes = self.0.iter().filter(|it| it.0 == "attributes").map(|it| &it.1);
+        let is_federated = || {
+            self.get_member_text(Column::Id)
+                .is_ok_and(|id| id.starts_with(keycloak::FEDERATED_ID_PREFIX))
+        };
+        let attribute = match column {
+            Column::Enabled => {
+                attributes.any(|it| keycloak::has_ban(it, is_federated())).then_some("false")
+            }
+            // The attributes of a local user may be that user's own input.
+            Column::Email if text.is_empty() && is_federated() => {
+                attributes.find_map(|it| keycloak::get_attribute(it, "EMAIL"))
+            }
+            // `EMAIL_VERIFIED` does not apply to an address other than `EMAIL`.
+            Column::EmailVerified if text.is_empty() && is_federated() => {
+                let email = self.get_text(Column::Email)?;
+                attributes
+                    .find(|it| keycloak::get_attribute(it, "EMAIL") == Some(&email))
+                    .and_then(|it| keycloak::get_attribute(it, "EMAIL_VERIFIED"))
+            }
+            _ => None,
+        };
+        Ok(attribute.map_or(text, str::to_owned))
+    }
+
+    fn get_member_text(&self, column: Column) -> Result<String, FormatError> {
         let index = column.find_index(self.0.iter().map(|(name, _)| name.as_str()))?;
         match index.map(|index| &self.0[index].1) {
             None if column == Column::Hash => {

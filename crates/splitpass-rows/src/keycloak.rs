@@ -1,6 +1,28 @@
-//! The `credentials` of a user in Keycloak's export of a realm.
+//! The `credentials` and `attributes` of a user in Keycloak's export of a realm.
 
 use serde_json::Value;
+
+/// The start of the id of a storage provider's user, whose state is in `attributes`.
+pub(crate) const FEDERATED_ID_PREFIX: &str = "f:";
+
+/// Returns the value of the attribute `name`, if it has exactly one.
+pub(crate) fn get_attribute<'a>(attributes: &'a Value, name: &str) -> Option<&'a str> {
+    match attributes[name].as_array()?.as_slice() {
+        [value] => value.as_str(),
+        _ => None,
+    }
+}
+
+/// Keycloak reads any `ENABLED` but `true` as false. Malformed `attributes` of a federated user may
+/// contain a ban, so they count as one.
+pub(crate) fn has_ban(attributes: &Value, is_federated: bool) -> bool {
+    match attributes.get("ENABLED") {
+        Some(_) => {
+            !get_attribute(attributes, "ENABLED").is_some_and(|it| it.eq_ignore_ascii_case("true"))
+        }
+        None => is_federated && !attributes.is_object() && !attributes.is_null(),
+    }
+}
 
 /// Returns the password's hash as a PHC string.
 pub(crate) fn format_hash(credentials: &Value) -> Option<String> {

@@ -157,6 +157,52 @@ fn every_array_of_users_in_a_document_is_read() {
     assert_eq!(rows, [([2, 2], Err(FormatError::Credentials))]);
 }
 
+/// Reads `email`, `email_verified` and `enabled` of a Keycloak user with `members`.
+fn read_keycloak_user(id: &str, members: &str) -> Fields {
+    let text = format!(r#"{{"federatedUsers":[{{"id":"{id}",{members}}}]}}"#);
+    let columns = &[Column::Email, Column::EmailVerified, Column::Enabled];
+    let mut reader = RowReader::new(text.as_bytes(), columns).expect("opens");
+    reader.read_row().expect("reads").expect("has a row").fields
+}
+
+#[test]
+fn federated_users_keep_their_ban() {
+    for (members, expected) in [
+        (r#""attributes":{"ENABLED":["false"]}"#, "false"),
+        (r#""enabled":true,"attributes":{"ENABLED":["false"]}"#, "false"),
+        (r#""enabled":false,"attributes":{"ENABLED":["true"]}"#, "false"),
+        (r#""attributes":{},"attributes":{"ENABLED":["false"]}"#, "false"),
+        (r#""attributes":{"ENABLED":["true","false"]}"#, "false"),
+        (r#""attributes":{"ENABLED":["yes"]}"#, "false"),
+        (r#""attributes":{"ENABLED":[""]}"#, "false"),
+        (r#""attributes":{"ENABLED":false}"#, "false"),
+        (r#""attributes":"{ENABLED=[false]}""#, "false"),
+        (r#""attributes":{"ENABLED":["TRUE"]}"#, ""),
+        (r#""attributes":{}"#, ""),
+        (r#""attributes":null"#, ""),
+    ] {
+        let fields = read_keycloak_user("f:1:2", &format!(r#""email":"a@b.c",{members}"#));
+        assert_eq!(fields.expect("is valid")[2], expected, "{members}");
+    }
+}
+
+#[test]
+fn federated_users_keep_their_address_and_its_verification() {
+    let attributes = r#""attributes":{"EMAIL":["a@b.c"],"EMAIL_VERIFIED":["true"]}"#;
+    for (members, expected) in [
+        ("", ["a@b.c", "true", ""]),
+        (r#""email":null,"#, ["a@b.c", "true", ""]),
+        (r#""email":"a@b.c","#, ["a@b.c", "true", ""]),
+        (r#""email":"other@b.c","#, ["other@b.c", "", ""]),
+        (r#""emailVerified":false,"#, ["a@b.c", "false", ""]),
+    ] {
+        let fields = read_keycloak_user("f:1:2", &format!("{members}{attributes}"));
+        assert_eq!(fields.expect("is valid"), expected, "{members}");
+    }
+    // The attributes of a local user may be that user's own input.
+    assert_eq!(read_keycloak_user("1", attributes), Err(FormatError::Missing("email")));
+}
+
 /// Returns a row as `firebase auth:export` writes it, which quotes no URL.
 fn format_firebase_row(id: &str, photo_url: &str, disabled: &str, claims: &str) -> String {
     let (providers, rest) = (",".repeat(16), ",".repeat(25));
