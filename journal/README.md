@@ -39,6 +39,7 @@ another's file:
 | nodefix2-02 | [bug-review-03-cap-rounded-up.md](bug-review-03-cap-rounded-up.md) |
 | nodefix2-03 | [bug-kb28-import-limits.md](bug-kb28-import-limits.md) |
 | nodefix2-05 | [bug-core-02-clock-skew-blocks-writes.md](bug-core-02-clock-skew-blocks-writes.md) |
+| final4-01 | [bug-clientfix4-01-login-stays-on-throttled-key.md](bug-clientfix4-01-login-stays-on-throttled-key.md) |
 | core-03 | [bug-kb21-approvals-and-cap.md](bug-kb21-approvals-and-cap.md) |
 | nodefix-01 | [bug-keys-01-stale-application-key.md](bug-keys-01-stale-application-key.md) |
 | backup/14 | [bug-keys-02-rebuild-after-rotations.md](bug-keys-02-rebuild-after-rotations.md) |

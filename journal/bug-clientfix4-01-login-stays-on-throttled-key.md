@@ -6,9 +6,13 @@
 
 **Cause.** Each other key got one turn, and the login then stayed with the last, whichever was better.
 
-**Fix.** The login records which operators have throttled each key. After every key's turn it moves on while another key has fewer. Between equally many but different operators, the
-earlier key wins, which is what 0.4.0 used. The sets only grow, so the changes end.
+**Fix.** The login records which operators have throttled each key. After every key's turn it returns to the first, which is the one that 0.4.0 used. It stays with a later key only if
+every operator that throttled it has throttled the first too, so that key is never worse.
+
+**Wrong guess.** The first repair chose the key that the fewest operators throttled. Another language model saw that two stale operators then make an obsolete key win (final4-01).
 
 **Cost.** Such a login takes two changes of the key longer than with 0.4.0.
 
-**Test.** `login_returns_to_the_key_that_the_fewest_operators_throttle` failed before the fix.
+**Tests.** `login_returns_to_its_first_key_if_more_operators_throttle_the_second` failed before the first repair, and `login_does_not_stay_with_an_obsolete_key_that_stale_operators_admit` before the second.
+
+**Rerun.** The reproduction no longer shows the bug, with a paused operator or with a stale one. The first fix's reproduction still passes.

@@ -165,20 +165,15 @@ fn should_try_next_key(state: &State, unable: OperatorSet, now: Duration) -> boo
         && (state.has_disagreement || !has_quorum_without(state, excluded))
 }
 
-/// Returns whether another key is unused, or fewer operators have throttled it. Between equally many
-/// but different operators, the earlier key is better.
+/// Returns whether another key is unused, or an operator has throttled the current key but not the first.
 ///
-/// The changes must end, because a new context discards a slow operator's answer.
+/// Fewer refusals prove nothing, because stale operators admit an obsolete key. The changes must end,
+/// because a new context discards a slow operator's answer.
 fn has_better_key(state: &State) -> bool {
-    let get_rank = |index: usize| (state.used_keys[index].1.count(), index);
-    let current = state.context.owner_key.and_then(|key| state.find_used_key(&key));
-    state.owner_keys.iter().any(|key| match state.find_used_key(key).zip(current) {
-        Some((other, current)) => {
-            state.used_keys[other].1 != state.used_keys[current].1
-                && get_rank(other) < get_rank(current)
-        }
-        None => true,
-    })
+    let current = state.used_keys.iter().find(|it| Some(it.0) == state.context.owner_key);
+    let first = state.used_keys.iter().find(|it| state.owner_keys.contains(&it.0));
+    state.owner_keys.iter().any(|key| state.find_used_key(key).is_none())
+        || first.zip(current).is_some_and(|(first, current)| !(current.1 - first.1).is_empty())
 }
 
 fn select_retry(state: &State, now: Duration) -> Retry {

@@ -126,7 +126,7 @@ fn known_issue_login_tries_its_eleventh_key_beside_a_silent_operator() {
 
 /// Operators 1 to 3 admit the valid key, but the first of them is late. Two operators throttle the other key.
 #[test]
-fn login_returns_to_the_key_that_the_fewest_operators_throttle() {
+fn login_returns_to_its_first_key_if_more_operators_throttle_the_second() {
     let fixture = Fixture::new(6);
     let mut device = DeviceState::default();
     fixture.log_in_with(&fixture.client, PASSWORD, Some(&mut device)).0.unwrap();
@@ -152,4 +152,28 @@ fn login_returns_to_the_key_that_the_fewest_operators_throttle() {
         },
     );
     assert_eq!(fixture.log_in_with(&fixture.client, PASSWORD, Some(&mut device)).0.err(), None);
+}
+
+/// Two stale operators throttle the current key and admit the obsolete one, which only one operator throttles.
+#[test]
+fn login_does_not_stay_with_an_obsolete_key_that_stale_operators_admit() {
+    let fixture = Fixture::new(7);
+    let mut device = DeviceState::default();
+    fixture.log_in_with(&fixture.client, PASSWORD, Some(&mut device)).0.unwrap();
+    fixture.block_on(fixture.client.wait_until_idle());
+    let obsolete_key = device.device_key.clone();
+    let guesser = fixture.create_client_through(&[2, 4, 5]);
+    for index in 0..OPEN_ENTRY_COUNT {
+        let result = fixture.log_in_with(&guesser, &format!("wrong {index}"), None).0;
+        assert_eq!(result.err(), Some(ClientError::InvalidCredentials));
+    }
+    fixture.partition(&[4, 5].map(|operator| splitpass_sim::NodeName::new(operator, 1)));
+    let options = splitpass_client_core::WriteOptions { device: Some(&mut device), ticket: None };
+    let writer = fixture.create_client_through(&[1, 2, 3]);
+    fixture.block_on(writer.change_password(USERNAME, PASSWORD, NEW_PASSWORD, options)).unwrap();
+    let device_key = device.device_key;
+    let mut device =
+        DeviceState { device_key, pending_device_key: obsolete_key, ..Default::default() };
+    fixture.network.set_client_delay(OperatorIndex::ALL[0], SECOND * 3 / 20);
+    assert_eq!(fixture.log_in_with(&fixture.client, NEW_PASSWORD, Some(&mut device)).0.err(), None);
 }
