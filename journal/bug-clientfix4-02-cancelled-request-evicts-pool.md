@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `request_that_is_cancelled_while_it_connects_evicts_no_connection` failed before the fix.
+
+**Rerun.** At 1.1 s, the reproduction's four changes succeed, and take as long as with 0.4.0.

@@ -50,7 +50,10 @@ pub struct RowReader<R> {
 #[non_exhaustive]
 #[expect(missing_docs, reason = "each message describes its variant")]
 pub enum FormatError {
-    #[error("the row has more than {MAX_ROW_BYTES} bytes; a quotation mark may be unclosed")]
+    #[error(
+        "the row has more than {MAX_ROW_BYTES} bytes; a quotation mark may be unclosed. If it is a \
+         whole JSON document, indent it"
+    )]
     TooLong,
     #[error("the row has {actual} fields, but the header has {expected}")]
     FieldCount { expected: usize, actual: usize },

@@ -141,6 +141,15 @@ fn users_of_a_document_are_found_after_a_long_member_and_named_by_line() {
 }
 
 #[test]
+fn minified_document_with_late_users_is_rejected_with_its_cause() {
+    let long = "x".repeat(MAX_ROW_BYTES);
+    let rows =
+        read_rows(&format!("{{\"keys\":[\"{long}\"],\"users\":[{{\"id\":1,\"hash\":\"#\"}}]}}"));
+    assert_eq!(rows, [([1, 1], Err(FormatError::TooLong))]);
+    assert!(FormatError::TooLong.to_string().contains("indent"));
+}
+
+#[test]
 fn every_array_of_users_in_a_document_is_read() {
     let [first, second] = [1, 2].map(|id| format!("[{{\"id\":{id},\"hash\":\"#\"}}]"));
     for members in [
