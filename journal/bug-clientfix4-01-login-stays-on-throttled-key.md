@@ -16,3 +16,6 @@ every operator that throttled it has throttled the first too, so that key is nev
 **Tests.** `login_returns_to_its_first_key_if_more_operators_throttle_the_second` failed before the first repair, and `login_does_not_stay_with_an_obsolete_key_that_stale_operators_admit` before the second.
 
 **Rerun.** The reproduction no longer shows the bug, with a paused operator or with a stale one. The first fix's reproduction still passes.
+
+**Left.** If the first key is the obsolete one there, and a current operator is distant, the login returns to it and is `unavailable`, as with 0.4.0.
+`known_issue_login_stays_with_its_current_second_key_beside_two_stale_operators` is expected to fail. Dropping a key whose five answers hold no quorum was proposed, and not tried.

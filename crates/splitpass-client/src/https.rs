@@ -381,6 +381,18 @@ mod tests {
     }
 
     #[tokio::test]
+    #[should_panic(expected = "the retries of a call take silent connections")]
+    async fn known_issue_silent_connections_of_a_slow_link_are_evicted_within_a_short_timeout() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let (pool, _streams) = fill_pool(&listener, &url, 8).await;
+        pool.clients.lock().values_mut().for_each(|entry| entry.1 = Duration::from_millis(2600));
+        let mut request = pin!(pool.post(&url, Vec::new(), 2));
+        timeout(Duration::from_secs(2), &mut request).await.unwrap_err();
+        assert!(pool.clients.lock().is_empty(), "the retries of a call take silent connections");
+    }
+
+    #[tokio::test]
     async fn request_that_is_cancelled_while_it_connects_evicts_no_connection() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());

@@ -12,10 +12,10 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use splitpass_protocol::cluster::NodeAddress;
-use splitpass_protocol::encoding::decode;
+use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::{StoreError, Table, WriteBatch};
-use splitpass_protocol::{AccountId, NodeId, OperatorIndex, Partition};
+use splitpass_protocol::{AccountId, NodeId, OperatorIndex, Partition, Timestamp};
 
 use super::import::Source;
 use super::messages::{ExportedApproval, OperatorState};
@@ -205,7 +205,8 @@ pub(super) fn import_operator_state(
         Some(OperatorState { approvals, tickets, .. }) => {
             node.ticket_caps.remove_copied_records(node, partition)?;
             node.ticket_caps.import_tickets(node, tickets)?;
-            approvals
+            let approvals = approvals.into_iter().map(|it| expire_uncertain_approval(node, it));
+            approvals.collect::<Result<_, _>>()?
         }
         None => copies,
     };
@@ -218,6 +219,23 @@ pub(super) fn import_operator_state(
     let accounts = partition.get_account_range(node.get_cluster().get_settings().partition_count);
     node.store.delete_range(Table::Approvals, &accounts.start().0, &accounts.end().0)?;
     add_approvals(node, partition, approvals)
+}
+
+/// Turns a predecessor's `approval` into a withdrawal if the record no longer shows whether a write has
+/// ended it. Without a row, the peers' copies could restore an approval that it had withdrawn or replaced.
+fn expire_uncertain_approval(
+    node: &Node,
+    approval: ExportedApproval,
+) -> Result<ExportedApproval, StoreError> {
+    let state = records::read_record(node, &approval.account)?.state;
+    if state.has_kept_recovery_key_since(approval.version)
+        || state.has_set_recovery_key_since(approval.version)
+    {
+        return Ok(approval);
+    }
+    let mut withdrawal: Approval = decode(&approval.row)?;
+    withdrawal.expiry = Timestamp(0);
+    Ok(ExportedApproval { version: state.version, row: encode(&withdrawal), ..approval })
 }
 
 /// Stores those of `approvals` that no write has ended. A stored approval or withdrawal is later, and

@@ -155,8 +155,7 @@ fn login_returns_to_its_first_key_if_more_operators_throttle_the_second() {
 }
 
 /// Two stale operators throttle the current key and admit the obsolete one, which only one operator throttles.
-#[test]
-fn login_does_not_stay_with_an_obsolete_key_that_stale_operators_admit() {
+fn log_in_beside_two_stale_operators(is_current_key_first: bool) -> Option<ClientError> {
     let fixture = Fixture::new(7);
     let mut device = DeviceState::default();
     fixture.log_in_with(&fixture.client, PASSWORD, Some(&mut device)).0.unwrap();
@@ -171,9 +170,24 @@ fn login_does_not_stay_with_an_obsolete_key_that_stale_operators_admit() {
     let options = splitpass_client_core::WriteOptions { device: Some(&mut device), ticket: None };
     let writer = fixture.create_client_through(&[1, 2, 3]);
     fixture.block_on(writer.change_password(USERNAME, PASSWORD, NEW_PASSWORD, options)).unwrap();
-    let device_key = device.device_key;
-    let mut device =
-        DeviceState { device_key, pending_device_key: obsolete_key, ..Default::default() };
+    let mut keys = [device.device_key, obsolete_key];
+    keys.rotate_left(usize::from(!is_current_key_first));
+    let [device_key, pending_device_key] = keys;
+    let mut device = DeviceState { device_key, pending_device_key, ..Default::default() };
     fixture.network.set_client_delay(OperatorIndex::ALL[0], SECOND * 3 / 20);
-    assert_eq!(fixture.log_in_with(&fixture.client, NEW_PASSWORD, Some(&mut device)).0.err(), None);
+    fixture.log_in_with(&fixture.client, NEW_PASSWORD, Some(&mut device)).0.err()
+}
+
+#[test]
+fn login_does_not_stay_with_an_obsolete_key_that_stale_operators_admit() {
+    assert_eq!(log_in_beside_two_stale_operators(true), None);
+}
+
+#[test]
+#[should_panic(expected = "the login returns to its obsolete first key")]
+fn known_issue_login_stays_with_its_current_second_key_beside_two_stale_operators() {
+    let error = log_in_beside_two_stale_operators(false);
+    let is_unavailable = matches!(error, Some(ClientError::Unavailable(_)));
+    assert!(!is_unavailable, "the login returns to its obsolete first key");
+    assert_eq!(error, None);
 }

@@ -44,6 +44,15 @@ impl Fixture {
         self.simulation.advance_time(MINUTE);
     }
 
+    fn change_password(&self, change_count: usize) {
+        let client = self.simulation.create_client();
+        for _ in 0..change_count {
+            let change =
+                client.change_password(USERNAME, OLD_PASSWORD, OLD_PASSWORD, Default::default());
+            assert_eq!(get_code(self.simulation.block_on(change)), "ok");
+        }
+    }
+
     fn reset_password(&self) -> &'static str {
         let client = self.simulation.create_client();
         let reset = client.reset(USERNAME, &self.code, NEW_PASSWORD, Default::default());
@@ -263,15 +272,38 @@ fn withdrawal_survives_an_immediate_rollback_of_the_machine() {
 
 #[test]
 fn approval_survives_many_changes_and_a_rebuild() {
-    let fixture @ Fixture { simulation, .. } = &Fixture::new(9);
-    let client = simulation.create_client();
-    for _ in 0..=MAX_RECENT_WRITES {
-        let change =
-            client.change_password(USERNAME, OLD_PASSWORD, OLD_PASSWORD, Default::default());
-        assert_eq!(get_code(simulation.block_on(change)), "ok");
-    }
+    let fixture = Fixture::new(9);
+    fixture.change_password(MAX_RECENT_WRITES + 1);
     fixture.rebuild_operator(1);
     assert_eq!(fixture.reset_password(), "ok");
+}
+
+#[test]
+fn resharding_keeps_the_unconfirmed_withdrawal_of_a_node_that_has_missed_many_changes() {
+    let fixture @ Fixture { simulation, .. } = &Fixture::new(20);
+    simulation.partition(&[get_name(1)]);
+    assert!(matches!(fixture.approve_reset(1, Duration::ZERO), Err(Refusal::NotReady(_))));
+    fixture.change_password(MAX_RECENT_WRITES + 1);
+    add_node(simulation, NodeName::new(1, 2), &[2]);
+    simulation.advance_time(2 * MINUTE);
+    assert_eq!(fixture.reset_password(), "invalid_credentials");
+}
+
+#[test]
+#[should_panic(expected = "the stopped peer's copy is too old")]
+fn known_issue_approval_survives_a_lost_disk_beside_a_peer_that_misses_many_changes() {
+    let [control, result] = [2, MAX_RECENT_WRITES + 1].map(|change_count| {
+        let fixture @ Fixture { simulation, .. } = &Fixture::new(21);
+        crash_nodes(simulation, &[1, 5]);
+        fixture.change_password(change_count);
+        start_nodes(simulation, &[5]);
+        fixture.rebuild_operator(1);
+        simulation.advance_time(2 * MINUTE);
+        fixture.reset_password()
+    });
+    assert_eq!(control, "ok");
+    assert_ne!(result, "invalid_credentials", "the stopped peer's copy is too old");
+    assert_eq!(result, "ok");
 }
 
 /// A round trip of 1.2 s is within the heartbeat's timeout.
