@@ -18,4 +18,26 @@ connection. IP fragments it where necessary, so the packet format is unchanged. 
 | `339ba26`, release build | 12 | 55 | 4,066 |
 | With the fix, debug build | 25 | 6 | 2,466 |
 
-**Left.** A write that is sent just before its client's timeout can still end as unknown. A client that has only HTTPS, and no relay, gains nothing.
+## Still open: writes that need new connections
+
+A write that is sent just before its client's timeout can still end as unknown. And a write that has only HTTPS gains nothing.
+
+The load model now has such writes. It counts one as unknown if no three nodes reply before its timeout. It omits the operators' agreement, the expiry of the authorization, and the connections
+that a client begins before its login. At three times the capacity, with about 270 changes in 14 s and one seed:
+
+| Login | Variant | Three replies | Unknown | Goodput of logins, of the capacity |
+|---|---|---|---|---|
+| HTTPS | As it is | 76 | 0 | 0.97 |
+| Datagrams | As it is | 112 | 44 | 0.96 |
+| Datagrams | Nodes always accept 64 connections per pass | 145 | 0 | 0.86 |
+| Datagrams | The client sends only once it has three connections | 73 | 1 | 0.95 |
+
+The other changes failed before they sent a write.
+
+**The wrong guess** was that this hits clients without UDP. In the model their write uses the login's connections, and none was unknown up to six times the capacity. It hits a client that logs in by datagram
+on a path that drops IP fragments, or at nodes of an earlier release. No real processes were run to confirm that.
+
+**Neither variant was kept.** Both were built in the model only. The first costs logins, as it [did on real nodes](writes-in-an-overload.md): at six times the capacity their goodput fell from 0.78 to 0.54.
+The second turns unknown outcomes into `unavailable`, but completes a third fewer changes, and needs each carrier to report its connections.
+
+**Tests.** The expected failure is `load::known_issues::writes_that_need_new_connections_get_replies_in_an_overload`. `writes_on_the_connections_of_their_logins_get_replies_in_an_overload` is its control.

@@ -14,6 +14,7 @@ use super::relay::Relay;
 
 /// The values of `splitpass-client-core`.
 const TIMEOUT: Duration = Duration::from_secs(10);
+const MIN_COMMIT_TIMEOUT: Duration = Duration::from_secs(4);
 const LINGER_DURATION: Duration = Duration::from_millis(500);
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(1750);
 const LAST_CARRIER_TIMEOUT: Duration = Duration::from_millis(750);
@@ -39,6 +40,8 @@ struct Login {
     relay: Relay,
     /// When three evaluations had arrived.
     search_time: Option<Duration>,
+    /// When a [`LoginKind::HttpsChange`] got its authorization.
+    write_time: Option<Duration>,
     has_result: bool,
     /// The time of the earliest scheduled [`Event::ClientTimer`].
     timer: Duration,
@@ -50,6 +53,7 @@ struct Operator {
     request_count: u32,
     stage: Stage,
     has_signed: bool,
+    has_acknowledged_write: bool,
     has_idle_connection: bool,
 }
 
@@ -88,6 +92,7 @@ impl Clients {
             packets: Vec::with_capacity(2 * OPERATOR_COUNT),
             relay: Relay::default(),
             search_time: None,
+            write_time: None,
             has_result: false,
             timer: Duration::MAX,
         });
@@ -158,6 +163,13 @@ impl Login {
 
     /// Sends the requests that the replies so far allow.
     fn continue_rounds(&mut self, world: &mut World) {
+        if self.write_time.is_some() {
+            if !self.has_result && self.count_operators(|it| it.has_acknowledged_write) >= THRESHOLD
+            {
+                self.record_result(world, true);
+            }
+            return;
+        }
         if !self.has_result && self.count_operators(|it| it.stage != Stage::Unanswered) >= THRESHOLD
         {
             self.submit_requests(world, Request::Claim, |it, _| it.stage == Stage::Reserved);
@@ -182,7 +194,21 @@ impl Login {
         });
         if !self.has_result {
             self.record_result(world, true);
+            if self.kind == LoginKind::HttpsChange {
+                self.begin_write(world);
+            }
         }
+    }
+
+    /// Replaces the login's cleanup by the write, which takes over its idle connections.
+    fn begin_write(&mut self, world: &mut World) {
+        let (now, jitter) = (world.now, self.scheduler.conditions.jitter);
+        let conditions = Conditions { jitter, timeout: TIMEOUT, ..Default::default() };
+        let allowed = Carrier::ALL.map(|it| it == Carrier::Https);
+        self.scheduler = Scheduler::new(now, Default::default(), [allowed; 2], conditions);
+        (self.write_time, self.has_result) = (Some(now), false);
+        self.deadline = (self.start_time + TIMEOUT).max(now + MIN_COMMIT_TIMEOUT);
+        self.submit_requests(world, Request::HttpsWrite, |_, _| true);
     }
 
     /// Ends or retries the login if that is due. Returns when to call this again.
@@ -199,8 +225,11 @@ impl Login {
                     self.shedding_tag = world.rng.random();
                 }
                 let due_times = OperatorIndex::ALL.map(|it| self.scheduler.get_due_time(it));
-                self.submit_requests(world, Request::Start, |it, operator| {
-                    it.stage != Stage::Evaluated && due_times[operator] <= Some(now)
+                let request = self.write_time.map_or(Request::Start, |_| Request::HttpsWrite);
+                self.submit_requests(world, request, |it, operator| {
+                    it.stage != Stage::Evaluated
+                        && !it.has_acknowledged_write
+                        && due_times[operator] <= Some(now)
                 });
             }
         }
@@ -225,8 +254,14 @@ impl Login {
 
     fn record_result(&mut self, world: &mut World, has_verdict: bool) {
         let slowest = self.operators.iter().map(|it| it.round_trip).max().unwrap_or_default();
-        let latency = has_verdict.then_some(world.now - self.start_time);
-        world.report.record_result((self.kind, self.carrier), self.start_time, latency, slowest);
+        let start_time = self.write_time.unwrap_or(self.start_time);
+        let latency = has_verdict.then_some(world.now - start_time);
+        match self.write_time {
+            Some(_) => world.report.record_write(start_time, latency),
+            None => {
+                world.report.record_result((self.kind, self.carrier), start_time, latency, slowest)
+            }
+        }
         (self.has_result, self.deadline) = (true, world.now + LINGER_DURATION);
         if has_verdict && self.kind == LoginKind::Change {
             for start in &self.packets[..OPERATOR_COUNT] {
@@ -258,6 +293,7 @@ impl Login {
                 request,
                 shedding_tag: self.shedding_tag,
                 proof_time: (self.kind == LoginKind::Returning).then(|| world.get_wall_time()),
+                expects_write: self.kind == LoginKind::HttpsChange,
                 has_cookie: false,
                 carrier: Carrier::Datagram,
                 is_handshake: false,
@@ -267,14 +303,15 @@ impl Login {
             let (stage, kind) = match request {
                 Request::Start => (Stage::Unanswered, RequestKind::Awaited),
                 Request::Claim => (Stage::Claimed, RequestKind::Awaited),
-                Request::Finish => (Stage::Finished, RequestKind::Awaited),
+                Request::Finish | Request::HttpsWrite => (Stage::Finished, RequestKind::Awaited),
                 Request::Confirm | Request::Write => (Stage::Finished, RequestKind::Notification),
             };
             (state.stage, state.request_count) = (stage, state.request_count + 1);
             self.packets.push(packet);
             let Scheduler { deliveries, conditions, .. } = &mut self.scheduler;
             let header = Some(packet.build_header());
-            deliveries[operator].submit_request(world.now, kind, header, false, conditions);
+            let is_large = request == Request::HttpsWrite;
+            deliveries[operator].submit_request(world.now, kind, header, is_large, conditions);
         }
         if self.packets.len() > packet_count {
             self.scheduler.update_conditions(world.now);
@@ -364,6 +401,9 @@ impl Login {
                 .handle_packet(world.now, packet.carrier, reply_packet, conditions, |_| Some(()));
         match (output, packet.request, reply) {
             (Some(Output::Reply(..)), Request::Finish, _) => state.has_signed = true,
+            (Some(Output::Reply(..)), Request::HttpsWrite, _) => {
+                state.has_acknowledged_write = true
+            }
             (Some(Output::Reply(..)), Request::Start | Request::Claim, Reply::Answer) => {
                 state.stage = Stage::Evaluated;
             }

@@ -55,6 +55,8 @@ pub(super) struct Packet {
     pub shedding_tag: u32,
     /// When the client proved its priority token, if it has one.
     pub proof_time: Option<Timestamp>,
+    /// Whether the reply to its finish authorizes a [`Request::HttpsWrite`].
+    pub expects_write: bool,
     pub has_cookie: bool,
     pub carrier: Carrier,
     /// Whether this is only the handshake of a connection, on which the request is to follow.
@@ -74,6 +76,8 @@ pub(super) enum Request {
     Confirm,
     /// One operator's part in a password change. It bypasses admission and has no reply.
     Write,
+    /// The same through admission. Its reply does not wait for the other operators.
+    HttpsWrite,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -64,6 +64,7 @@ pub(super) struct Node {
 struct Channel {
     served_counters: u32,
     reserved_counters: u32,
+    has_write: bool,
 }
 
 impl Node {
@@ -191,7 +192,7 @@ impl Node {
             Carrier::Datagram if !packet.has_cookie => SourceClass::Unvalidated,
             Carrier::Datagram | Carrier::Https => SourceClass::Validated,
         };
-        let origin = Origin { address: IpAddr::V4(Ipv4Addr::from_bits(packet.login)), class };
+        let origin = Origin { address: get_address(packet), class };
         let token = packet.proof_time.map(|time| {
             let account = AccountId(std::array::from_fn(|it| packet.login.to_le_bytes()[it % 4]));
             (self.priority_key.issue(&account, &AttemptId([0; 32]), time), time)
@@ -253,7 +254,16 @@ impl Node {
                     evaluations.push(packet);
                     continue;
                 }
-                Request::Finish => signature_count += 1,
+                Request::Finish => {
+                    signature_count += 1;
+                    if packet.expects_write {
+                        self.admission.expect_write(get_address(packet));
+                    }
+                }
+                Request::HttpsWrite => {
+                    let is_repeated = std::mem::replace(&mut channel.has_write, true);
+                    cost += if is_repeated { costs.other_request } else { costs.change };
+                }
                 Request::Confirm => cost += costs.confirmation,
                 Request::Write => unreachable!("a write is never queued"),
             }
@@ -318,4 +328,8 @@ impl Node {
         world.report.get_second(world.now).cpu_times[self.operator] += cost / world.scenario.speed;
         self.host.run_work(world.now, cost)
     }
+}
+
+fn get_address(packet: Packet) -> IpAddr {
+    IpAddr::V4(Ipv4Addr::from_bits(packet.login))
 }

@@ -34,6 +34,8 @@ pub struct Interval {
     pub floors: Vec<u32>,
     /// The same if a slow node answered only a random part of the logins, up to its capacity.
     pub capacity_floors: Vec<u32>,
+    /// Of the writes of [`LoginKind::HttpsChange`], from their authorization to the third reply.
+    pub write_latencies: Vec<u32>,
     /// For each typo, the time of its verdict beyond a round trip to the slowest operator.
     pub verdict_delays: Vec<u32>,
     /// The logins that succeeded in this period, whenever they began.
@@ -65,6 +67,7 @@ impl Report {
             total.latencies.extend(&second.latencies);
             total.returning_latencies.extend(&second.returning_latencies);
             total.https_latencies.extend(&second.https_latencies);
+            total.write_latencies.extend(&second.write_latencies);
             total.floors.extend(&second.floors);
             total.capacity_floors.extend(&second.capacity_floors);
             total.verdict_delays.extend(&second.verdict_delays);
@@ -111,6 +114,11 @@ impl Report {
         old_set != *set && set.count_ones() as usize == THRESHOLD
     }
 
+    /// `latency` is `None` if the write's outcome is unknown.
+    pub(super) fn record_write(&mut self, start_time: Duration, latency: Option<Duration>) {
+        self.get_second(start_time).write_latencies.push(convert_latency(latency));
+    }
+
     /// `latency` is `None` if the operation timed out.
     pub(super) fn record_result(
         &mut self,
@@ -119,18 +127,17 @@ impl Report {
         latency: Option<Duration>,
         slowest_round_trip: Duration,
     ) {
-        let convert = |time: Option<Duration>| time.map_or(INFINITY_US, |it| it.as_micros() as u32);
         let second = self.get_second(start_time);
         if kind == LoginKind::Typo {
             let delay = latency.map(|it| it.saturating_sub(slowest_round_trip));
-            return second.verdict_delays.push(convert(delay));
+            return second.verdict_delays.push(convert_latency(delay));
         }
         match carrier {
-            Carrier::Https => second.https_latencies.push(convert(latency)),
-            Carrier::Datagram | Carrier::Relay => second.latencies.push(convert(latency)),
+            Carrier::Https => second.https_latencies.push(convert_latency(latency)),
+            Carrier::Datagram | Carrier::Relay => second.latencies.push(convert_latency(latency)),
         }
         if kind == LoginKind::Returning {
-            second.returning_latencies.push(convert(latency));
+            second.returning_latencies.push(convert_latency(latency));
         }
         if let Some(latency) = latency {
             self.get_second(start_time + latency).success_count += 1;
@@ -155,4 +162,8 @@ impl Interval {
     pub fn count_failures(samples: &[u32]) -> usize {
         samples.iter().filter(|it| **it == INFINITY_US).count()
     }
+}
+
+fn convert_latency(latency: Option<Duration>) -> u32 {
+    latency.map_or(INFINITY_US, |it| it.as_micros() as u32)
 }

@@ -68,6 +68,8 @@ pub enum LoginKind {
     Returning,
     /// Proves the password, after which every operator takes part in a write.
     Change,
+    /// As [`Self::Change`], but its write uses only HTTPS, and needs three operators' replies.
+    HttpsChange,
     /// Has a wrong password or an unknown username, and waits for the verdict.
     Typo,
     /// Sends its starts once and never finishes, as a stuffing attempt does.
@@ -161,7 +163,7 @@ impl Scenario {
         let [start, finish] = self.costs.get_round_costs();
         let get_cost = |kind| match kind {
             LoginKind::Correct | LoginKind::Returning => start + finish,
-            LoginKind::Change => start + finish + self.costs.change,
+            LoginKind::Change | LoginKind::HttpsChange => start + finish + self.costs.change,
             LoginKind::Typo | LoginKind::Abandoned => start,
         };
         let total_cost: f64 = PEAK_MIX.iter().map(|(kind, rate)| rate * get_cost(*kind)).sum();
@@ -189,7 +191,7 @@ impl Load {
 
 impl LoginKind {
     pub(super) fn is_correct(self) -> bool {
-        matches!(self, Self::Correct | Self::Returning | Self::Change)
+        matches!(self, Self::Correct | Self::Returning | Self::Change | Self::HttpsChange)
     }
 }
 

@@ -216,3 +216,20 @@ fn pulses_of_third_copies_do_not_delay_returning_devices() {
     let scenario = scenario.with_load(0..5, 0.3, &[(LoginKind::Returning, 1.0)]);
     assert_normal_service(&run_load(&scenario, 1), ALL_SECONDS);
 }
+
+/// Returns how many writes by HTTPS get no three replies at three times the capacity, after a login
+/// by `login_carrier`.
+fn count_unknown_outcomes(login_carrier: Carrier) -> usize {
+    let scenario = Scenario { speed: 0.25, ..build_scenario() };
+    let scenario = (scenario.with_load(0..14, 0.02, &[(LoginKind::HttpsChange, 1.0)]))
+        .with_carrier(login_carrier)
+        .with_peak_load(0..14, 2.98);
+    let latencies = run_load(&scenario, 1).get_interval(ALL_SECONDS).write_latencies;
+    assert!(latencies.len() > 30);
+    Interval::count_failures(&latencies)
+}
+
+#[test]
+fn writes_on_the_connections_of_their_logins_get_replies_in_an_overload() {
+    assert_eq!(count_unknown_outcomes(Carrier::Https), 0);
+}

@@ -80,3 +80,11 @@ fn p99_stays_within_300_ms_beside_one_paused_and_one_slow_operator_with_stalls()
         assert!(p99 <= 300.0, "p99 exceeds 300 ms in an interval of 5 s");
     }
 }
+
+/// The path drops IP fragments, so the write has no datagram, and its login has opened no connection.
+#[test]
+#[should_panic(expected = "writes that need new connections end with an unknown outcome")]
+fn writes_that_need_new_connections_get_replies_in_an_overload() {
+    let unknown_count = count_unknown_outcomes(Carrier::Datagram);
+    assert_eq!(unknown_count, 0, "writes that need new connections end with an unknown outcome");
+}
