@@ -13,15 +13,19 @@ hints in datagrams or rate limits.
 That option leaves the default scenarios' random draws unchanged, and the checker got no excuse for it. CI runs only six of its seeds, in
 `forged_hints_and_rate_limits_violate_no_promise`, which also requires that hints were forged and that both kinds of refusal occurred.
 
-**Sweep with that option.** On the nodes and clients of 0.4.0, 996 of the seeds 0 to 999 passed. The other four broke only availability, so such a sweep is not yet free of failures.
+**Sweep with that option.** On the nodes and clients of 0.4.0, 996 of the seeds 0 to 999 passed. The other four broke only availability.
 
 | Seeds | Result | Explanation |
 |---|---|---|
 | 494, 513 | A login with a timeout of 3 s was `unavailable`. | Operators refused it for its rate. The checker knows no such refusal, and a flood lasts up to 2 s. |
-| 384 | A change through exactly three operators was `unavailable`. One's last answer was the hint `RateLimited`, and every datagram got a forged hint. | Not found |
-| 592 | A new device's login through three operators was `throttled`, at L = 6. | Not found |
+| 384 | A change through exactly three operators was `unavailable`. One's last answer was the hint `RateLimited`, and every datagram got a forged hint. | The scenario was wrong: see below. |
+| 592 | A new device's login through three operators was `throttled`, at L = 6. | [A liar's reservation](bug-kb51-false-reservation-fills-the-limit.md) had left an entry of a correct password. |
 
-Later fixes changed the random draws, and 384 and 592 then passed. That does not show that their causes are gone.
+Later fixes changed the random draws, so both were traced on the sweep's own code. At e1498439, 998 of the same seeds passed, and 681 and 977 failed as 384 had.
+
+**Floods of suspended nodes.** The simulator lets a suspended node's monotonic clock run, and sets it back at the resume. The flood spent the node's budget at that later time, so the limit lasted for as long as
+the suspension had: 10 to 14 s in those three seeds. No real clock does that. A flood now skips suspended nodes, which changes no random draw by itself.
+`flood_during_a_suspension_leaves_no_rate_limit_after_it` failed before that, and seeds 0 to 999 now all pass. A flood can still outlast a short timeout, as in 494 and 513.
 
 No random scenario loses three disks at once, so only the directed tests in `recovery::shares::copies` depend on a copy.
 

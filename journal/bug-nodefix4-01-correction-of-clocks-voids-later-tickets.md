@@ -8,3 +8,5 @@
 
 **Open.** A node could ignore a step back that only undoes the steps forward that it has seen. But the step forward may itself have corrected clocks that had drifted slow, and the step back then makes them slow again.
 A node reads the same clock values in both histories. In the second, the rule would let the next correction open a gap, in which a voided ticket works again. That would trade a refusal for a wrong answer, so it was not built.
+
+**Test.** The expected failure is `known_issue_ticket_after_a_write_under_fast_clocks_works_after_an_earlier_correction`.

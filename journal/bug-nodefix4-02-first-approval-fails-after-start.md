@@ -13,4 +13,4 @@ with two peers that had just stopped. A fetch now waits for the other peers afte
 
 **Cost.** While a fetch is outstanding, an approval can take up to 3 s more. A withdrawal does not wait for it.
 
-**Test.** `rebuilt_node_that_starts_first_approves_once_three_operators_run`.
+**Test.** `rebuilt_node_that_starts_first_approves_once_three_operators_run` fails without the fix. The reproduction no longer shows the bug.

@@ -11,4 +11,4 @@ and after another lost disk the key that it had replaced reset the account.
 
 **Cost.** Four requests for each moved partition.
 
-**Tests.** `approval_survives_a_resharding_of_a_rebuilt_node_that_has_yet_to_fetch_it` and `replacement_of_an_unfetched_approval_needs_three_peers_after_a_resharding`.
+**Tests.** `approval_survives_a_resharding_of_a_rebuilt_node_that_has_yet_to_fetch_it` and `replacement_of_an_unfetched_approval_needs_three_peers_after_a_resharding` fail without the fix. Neither case of the reproduction shows the bug now.

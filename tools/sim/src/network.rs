@@ -1,6 +1,6 @@
 //! The simulated network: delay, loss, duplication, partitions and tampering.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -103,6 +103,8 @@ struct State {
     has_rate_limits: bool,
     /// The limits of the running nodes that have had a packet.
     ingresses: BTreeMap<NodeName, Arc<LimitedIngress>>,
+    /// Their monotonic clocks are invalid until they resume.
+    suspended_nodes: BTreeSet<NodeName>,
     ingress_counts: IngressCounts,
 }
 
@@ -160,12 +162,23 @@ impl Network {
         self.state.lock().has_rate_limits = true;
     }
 
-    /// Spends the clients' budget for requests like `request` at `operators`.
+    /// Spends the clients' budget for requests like `request` at the nodes of `operators` that are not
+    /// suspended.
     pub fn exhaust_rate_limits(&self, operators: &[OperatorIndex], request: &Request) {
         let ingresses = self.state.lock().ingresses.clone();
-        for (_, ingress) in ingresses.iter().filter(|it| operators.contains(&it.0.operator)) {
-            ingress.exhaust_limit(request);
+        for (name, ingress) in ingresses.iter().filter(|it| operators.contains(&it.0.operator)) {
+            if !self.state.lock().suspended_nodes.contains(name) {
+                ingress.exhaust_limit(request);
+            }
         }
+    }
+
+    pub(crate) fn set_suspended(&self, name: NodeName, is_suspended: bool) {
+        let nodes = &mut self.state.lock().suspended_nodes;
+        match is_suspended {
+            true => nodes.insert(name),
+            false => nodes.remove(&name),
+        };
     }
 
     /// Returns the counts since the simulation's start.

@@ -390,7 +390,9 @@ impl Simulation {
         let (process, clock) = (self.get_process(name).0, self.get_clock(name));
         let monotonic_time = clock.get_monotonic_time();
         self.scheduler.pause(process);
+        self.network.set_suspended(name, true);
         self.sleep(duration).await;
+        self.network.set_suspended(name, false);
         if self.is_running(name) && self.get_process(name).0 == process {
             clock.set_monotonic_time(monotonic_time);
             self.scheduler.resume(process);

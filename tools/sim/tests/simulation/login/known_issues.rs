@@ -5,8 +5,9 @@ use splitpass_client_core::{ClientConfig, WriteOptions};
 use splitpass_node::login::{Capacity, ExportedAttempts};
 use splitpass_node::{PeerRequest, takeover};
 use splitpass_protocol::encoding::{decode, encode};
-use splitpass_sim::NetworkConditions;
+use splitpass_protocol::message::Reply;
 use splitpass_sim::malicious::{Behavior, Coalition};
+use splitpass_sim::{Host, NetworkConditions};
 
 use super::*;
 use crate::support::decode_peer_call;
@@ -214,4 +215,44 @@ fn two_liars_and_a_stopped_operator_do_not_reject_the_correct_password() {
         Some(ClientError::InvalidCredentials),
         "the correct password is reported as wrong"
     );
+}
+
+/// Operator 1 grants reservations and never evaluates, so clients claim those of operators 2 and 3.
+#[test]
+#[should_panic(expected = "claims without a quorum throttle the account")]
+fn known_issue_logins_beside_a_false_reservation_throttle_no_account() {
+    let fixture = Fixture::with_ticket_part(14);
+    let Fixture { simulation, .. } = &fixture;
+    let log_in_without_quorum = || {
+        for _ in 0..LIMIT / 2 {
+            let (client, request) = (simulation.create_client_for(&ALL[..3]), Default::default());
+            let login = client.login(USERNAME, PASSWORD, &request, Default::default());
+            assert!(fixture.block_on(login).is_err());
+        }
+    };
+    // The control: beside a stopped operator, the others keep only their unreserved entries.
+    simulation.crash(ALL[0].into());
+    log_in_without_quorum();
+    simulation.start(ALL[0].into());
+    fixture.sleep(5 * SECOND);
+    assert_eq!(fixture.count_attempts(), [0, 3, 3, 0, 0]);
+
+    simulation.network.set_interceptor(|network, call| {
+        let is_malicious = (call.source, call.destination.operator) == (Host::Client, ALL[0]);
+        let remove_evaluation = move |bytes: Vec<u8>| match decode::<Reply>(&bytes) {
+            Ok(mut reply) if is_malicious => {
+                if let Ok(Response::Start(start)) = &mut reply.result {
+                    start.evaluation = None;
+                }
+                encode(&reply)
+            }
+            _ => bytes,
+        };
+        network.transmit(call).map_ok(remove_evaluation).boxed()
+    });
+    log_in_without_quorum();
+    let result = fixture.block_on(fixture.login(PASSWORD));
+    let is_locked = result.is_err() && fixture.count_attempts()[1..3] == [LIMIT / 2; 2];
+    assert!(!is_locked, "claims without a quorum throttle the account");
+    result.expect("four honest operators run");
 }

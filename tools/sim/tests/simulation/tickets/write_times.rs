@@ -321,3 +321,19 @@ fn rebuild_three_nodes(fixture: &Fixture) {
         fixture.block_on(fixture.wait_until_ready());
     }
 }
+
+/// The first correction repeats 20 s, so the nodes take it for a step to slow clocks.
+#[test]
+#[should_panic(expected = "an earlier correction of the clocks voids a later ticket")]
+fn known_issue_ticket_after_a_write_under_fast_clocks_works_after_an_earlier_correction() {
+    let fixture = Fixture::new(13);
+    set_wall_offsets(&fixture, 3, 20_000);
+    fixture.advance_time(30 * SECOND);
+    set_wall_offsets(&fixture, 3, 0);
+    set_wall_offsets(&fixture, 3, DAY_MS);
+    fixture.change_password(None).unwrap();
+    set_wall_offsets(&fixture, 3, 0);
+    let result = fixture.write_with_new_ticket(Action::Reset);
+    assert_ne!(result, Err(SUPERSEDED), "an earlier correction of the clocks voids a later ticket");
+    result.unwrap();
+}
