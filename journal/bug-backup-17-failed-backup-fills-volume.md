@@ -13,3 +13,6 @@ wrote.
 
 **Tests.** `backup_stops_before_it_fills_its_volume` and `failed_backup_leaves_nothing_behind` failed before. The script no longer shows the
 bug.
+
+**Later runs.** With 0.3.0, 0.4.0 and 0.4.1 the script exited with 1, and with the latter two its control did as well. The failed backup had left nothing, and 18 MB were free. The script's load then grew the node's own log
+to 30 MB, which filled the 55 MB volume.
