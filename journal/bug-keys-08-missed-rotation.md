@@ -15,3 +15,5 @@ list, which applications refuse. A half-accepted login is worse than a refusal.
 
 **Open.** `rotate activate` now [waits for all five operators](bug-kb17-operators-without-a-new-key.md). After `--immediately` the login is still refused in that case: `known_issue_outdated_client_logs_in_through_an_operator_that_cannot_learn_of_a_rotation`.
 The reproduction no longer shows the bug.
+
+**With 0.4.1,** `rotate activate` refuses the script's rotation beside an isolated operator. A copy that passes `--immediately` does not show the bug.

@@ -13,3 +13,5 @@ command publishes it.
 
 **Test.** `a_replacement_that_no_node_holds_is_checked_for_missing_shares` failed before the fix. The reproduction kills `apply` at a write that now follows
 the publication. A copy in which the previous program is killed there no longer shows the bug.
+
+**With 0.4.1,** operators recover lost shares before the script's next step. A copy that stops them instead passes, and fails at 339ba26. It tests the guard for operators that are down.

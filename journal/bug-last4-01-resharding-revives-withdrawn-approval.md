@@ -11,3 +11,5 @@
 **Cost.** A valid approval ends there too, as it did in 0.4.0.
 
 **Test.** `resharding_keeps_the_unconfirmed_withdrawal_of_a_node_that_has_missed_many_changes` failed before the fix.
+
+**Rerun.** The reproduction now gets `invalid_credentials`.
