@@ -39,6 +39,7 @@ use std::time::Duration;
 use parking_lot::RwLock;
 use splitpass_protocol::cluster::{Cluster, OperatorKeys};
 use splitpass_protocol::message::{Refusal, Reply, Request, Response};
+pub use splitpass_protocol::store::StoreOrigin;
 use splitpass_protocol::store::{Store, StoreError};
 use splitpass_protocol::{NodeId, OperatorIndex};
 
@@ -67,15 +68,6 @@ pub struct NodeParameters {
     pub store: Arc<dyn Store>,
     /// Time, randomness, tasks and network.
     pub environment: Arc<dyn Environment>,
-}
-
-/// Whether a store holds everything that its node ever made durable.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum StoreOrigin {
-    /// The store is as the node left it, or as [`ownership::initialize_store`] prepared it.
-    Intact,
-    /// The store is new, restored from a copy or damaged. The node rebuilds before it answers.
-    Suspect,
 }
 
 /// Who sent a client's request to this node.

@@ -68,6 +68,15 @@ pub struct DamagedRange {
     pub end_key: Option<Vec<u8>>,
 }
 
+/// Whether a store holds everything that its node ever made durable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StoreOrigin {
+    /// The store is as the node left it, or as it was initialized for a new cluster.
+    Intact,
+    /// The store is new, restored from a copy or damaged. The node rebuilds before it answers.
+    Suspect,
+}
+
 /// A store could not read or write. The node refuses the request.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
@@ -94,6 +103,12 @@ pub trait Store: Send + Sync + 'static {
     /// Returns `true` if the row of `key` in [`Table::Logins`] needs a disk read, which it then begins.
     fn prefetch_login(&self, _key: &[u8]) -> bool {
         false
+    }
+
+    /// Returns a number that changes with each write of the row of `key` in [`Table::Logins`], and may
+    /// change with others. A value that was read after this call is current for as long as it stays.
+    fn get_login_revision(&self, _key: &[u8]) -> u64 {
+        self.get_written_position().0
     }
 
     /// Returns the first `limit` rows with `first_key <= key <= last_key`, in key order. Fails if a

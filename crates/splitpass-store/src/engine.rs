@@ -19,6 +19,7 @@ use crate::guard::{Guard, GuardStatus};
 use crate::log::queue::{LogQueue, Signal};
 use crate::log::segments::SegmentPool;
 use crate::memtable::{Change, Memtable};
+use crate::revisions::Revisions;
 
 /// How often background threads look for work.
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -34,6 +35,8 @@ pub(crate) struct Engine {
     pub(crate) options: StoreOptions,
     pub(crate) store_id: u64,
     pub(crate) overlay: RwLock<Overlay>,
+    /// Changed while `overlay` is locked for writing.
+    pub(crate) login_revisions: Revisions,
     pub(crate) database: Database,
     /// Held for the whole of a checkpoint.
     pub(crate) database_state: Mutex<DatabaseState>,
@@ -213,6 +216,9 @@ impl Engine {
         let was_frozen_meanwhile = freeze_count != Some(overlay.freeze_count);
         let mut is_stored = is_stored.into_iter();
         for mutation in batch.0 {
+            if mutation.table == Table::Logins {
+                self.login_revisions.set_revision(&mutation.key, position);
+            }
             if mutation.table.holds_credentials() {
                 self.is_scrub_due.store(true, SeqCst);
                 self.has_new_records.store(true, SeqCst);

@@ -18,6 +18,7 @@ mod memtable;
 mod options;
 mod recovery;
 mod restore;
+mod revisions;
 mod scrub;
 mod statistics;
 mod store;

@@ -5,8 +5,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use parking_lot::{Mutex, RwLock};
-use splitpass_node::StoreOrigin;
-use splitpass_protocol::store::{DamagedRange, Table, WriteBatch};
+use splitpass_protocol::store::{DamagedRange, StoreOrigin, Table, WriteBatch};
 
 use crate::StoreOptions;
 use crate::database::{Database, DatabaseError, DatabaseFile, DatabaseState};
@@ -79,6 +78,7 @@ pub(crate) fn recover_store(
         options: options.clone(),
         store_id,
         overlay: RwLock::new(Overlay { active: contents.memtable, ..Overlay::default() }),
+        login_revisions: Default::default(),
         database: contents.database,
         database_state: Mutex::new(contents.state),
         backup_lock: RwLock::new(()),

@@ -9,9 +9,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::executor::block_on;
 use futures::future::BoxFuture;
-use splitpass_node::StoreOrigin;
 use splitpass_protocol::store::{
-    DamagedRange, LogPosition, Row, Store, StoreError, Table, WriteBatch,
+    DamagedRange, LogPosition, Row, Store, StoreError, StoreOrigin, Table, WriteBatch,
 };
 
 use crate::directory::{DataDirectory, is_complete_backup, is_initializing};
@@ -158,6 +157,10 @@ impl Store for DiskStore {
 
     fn prefetch_login(&self, key: &[u8]) -> bool {
         self.engine.database.prefetch_login(key)
+    }
+
+    fn get_login_revision(&self, key: &[u8]) -> u64 {
+        self.engine.login_revisions.get_revision(key)
     }
 
     fn scan(

@@ -35,6 +35,8 @@ struct State {
     image: DiskImage,
     /// For each unsynced batch, the time of its write and the mutations that undo it.
     unsynced_batches: VecDeque<(Duration, Vec<Mutation>)>,
+    /// By key of [`Table::Logins`]: the number of writes since the start.
+    login_revisions: BTreeMap<Vec<u8>, u64>,
     sync_latency: Duration,
     /// How long a read of an existing row of [`Table::Logins`] blocks.
     login_read_latency: Duration,
@@ -51,6 +53,7 @@ impl Disk {
         let state = State {
             image,
             unsynced_batches: VecDeque::new(),
+            login_revisions: BTreeMap::new(),
             sync_latency: Self::DEFAULT_SYNC_LATENCY,
             login_read_latency: Duration::ZERO,
             is_failing: false,
@@ -194,6 +197,10 @@ impl Store for Disk {
         }
     }
 
+    fn get_login_revision(&self, key: &[u8]) -> u64 {
+        self.state.lock().login_revisions.get(key).copied().unwrap_or(0)
+    }
+
     fn scan(
         &self,
         table: Table,
@@ -233,6 +240,9 @@ impl Store for Disk {
         let mut state = self.state.lock();
         state.check_available()?;
         state.sync_in_background(now);
+        for mutation in batch.0.iter().filter(|mutation| mutation.table == Table::Logins) {
+            *state.login_revisions.entry(mutation.key.clone()).or_default() += 1;
+        }
         let undo_mutations =
             batch.0.into_iter().map(|mutation| state.image.apply(mutation)).collect();
         state.unsynced_batches.push_back((now, undo_mutations));

@@ -12,14 +12,16 @@ mod origin;
 mod pages;
 mod prefetch;
 mod resources;
+mod revisions;
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use futures::executor::block_on;
-use splitpass_node::StoreOrigin;
-use splitpass_protocol::store::{LogPosition, Mutation, Store, StoreError, Table, WriteBatch};
+use splitpass_protocol::store::{
+    LogPosition, Mutation, Store, StoreError, StoreOrigin, Table, WriteBatch,
+};
 use tempfile::TempDir;
 
 use self::faults::{Faults, set_faults};
