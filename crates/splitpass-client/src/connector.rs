@@ -3,6 +3,7 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -27,6 +28,7 @@ use tower::{BoxError, ServiceExt as _, service_fn};
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
 pub(crate) static PROXIES: LazyLock<Matcher> = LazyLock::new(Matcher::from_env);
+static ATTEMPT_COUNT: AtomicU64 = AtomicU64::new(0);
 static TLS_CONNECTOR: LazyLock<TlsConnector> =
     LazyLock::new(|| Arc::new(build_tls_config()).into());
 
@@ -45,6 +47,12 @@ impl<T: Read + Write + Send> Io for T {}
 /// them through networks that allow nothing else, and a client needs no certificate authority.
 #[derive(Debug)]
 struct UnauthenticatedServer;
+
+/// Returns how many TCP connections this process has begun. The load generator reports it.
+#[doc(hidden)]
+pub fn count_connection_attempts() -> u64 {
+    ATTEMPT_COUNT.load(Ordering::Relaxed)
+}
 
 /// Connects to the origin of `uri`, from the local address `source`. TLS also offers `extra_protocol`.
 pub(crate) async fn connect(
@@ -121,6 +129,7 @@ async fn connect_address(address: SocketAddr, source: Option<IpAddr>) -> io::Res
         )?;
         socket.bind((source, 0).into())?;
     }
+    ATTEMPT_COUNT.fetch_add(1, Ordering::Relaxed);
     socket.connect(address).await
 }
 

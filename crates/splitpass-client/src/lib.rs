@@ -27,6 +27,7 @@ mod state_directory;
 
 use std::sync::Arc;
 
+pub use connector::count_connection_attempts;
 pub use file_storage::FileStorage;
 pub use platform::{ConnectionMode, NativeOptions, NativePlatform};
 pub use splitpass_client_core::{

@@ -88,6 +88,18 @@ fn emulated_network_delays_every_round_and_loses_datagrams() {
             run_with_network(network, &format!("--transport {transport} {TIMEOUT_OPTION}"));
         assert_all_ok(&summary, 10);
         assert!(summary["p50_ms"].as_f64() >= Some(60.0 * round_trip_count), "{summary}");
+        let rounds = &summary["operations"]["login"]["rounds"];
+        assert!(rounds[0]["p50_ms"].as_f64() >= Some(60.0 * (round_trip_count - 1.0)), "{rounds}");
+        assert!(rounds[1]["p50_ms"].as_f64() >= Some(60.0), "{rounds}");
+        // A login needs two replies from each of three operators.
+        let get_mean = |key: &str| summary["per_operation"][key].as_f64().unwrap();
+        if transport == "datagram" {
+            assert!(get_mean("sent_datagrams") >= 6.0 && get_mean("received_datagrams") >= 6.0);
+            assert_eq!([get_mean("connections"), get_mean("http_requests")], [0.0; 2]);
+        } else {
+            assert!(get_mean("connections") >= 3.0 && get_mean("http_requests") >= 6.0);
+            assert_eq!(get_mean("sent_datagrams"), 0.0);
+        }
     }
     let summary =
         run_with_network("network.loss_fraction = 1", "--transport datagram --timeout-ms 300");

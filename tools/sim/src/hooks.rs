@@ -25,6 +25,11 @@ pub trait PlatformHooks: Send + Sync + 'static {
     /// Runs just before the client sends a write.
     fn observe_write(&self) {}
 
+    /// Replaces a background task that the client spawns.
+    fn wrap_task(&self, task: PlatformFuture<()>) -> PlatformFuture<()> {
+        task
+    }
+
     /// Replaces the carriers that the client opens.
     fn wrap_carriers(&self, carriers: Box<dyn Carriers>) -> Box<dyn Carriers> {
         carriers
@@ -57,7 +62,7 @@ impl<H: PlatformHooks> Platform for HookedPlatform<H> {
     }
 
     fn spawn(&self, task: PlatformFuture<()>) {
-        self.inner.spawn(task);
+        self.inner.spawn(self.hooks.wrap_task(task));
     }
 
     fn stretch(&self, oprf_output: OprfOutput, profile: Argon2Profile) -> StretchFuture {

@@ -19,6 +19,7 @@ use splitpass_sim::hooks::HookedPlatform;
 use splitpass_verifier::internal::OfflineVerifier;
 use tokio_util::task::TaskTracker;
 
+use super::meter;
 use super::network::NetworkEmulator;
 use super::operations::CHANGING_IDS;
 use super::platform::{
@@ -119,12 +120,11 @@ impl Driver {
                 },
             )
         };
-        let create_guesser =
-            |source| Guesser::new(Arc::clone(cluster), factory.emulator.wrap_platform(source));
+        let wrap_platform =
+            |source: &_| meter::wrap_platform(factory.emulator.wrap_platform(source));
+        let create_guesser = |source| Guesser::new(Arc::clone(cluster), wrap_platform(source));
         let session_checker = (workload.session_check_rate > 0.0).then(|| {
-            let platform = factory
-                .emulator
-                .wrap_platform(&create_platform(Connections::Reused, max_socket_count));
+            let platform = wrap_platform(&create_platform(Connections::Reused, max_socket_count));
             let config = ClientConfig { timeout, ..ClientConfig::default() };
             SessionChecker::new(Client::new(Arc::clone(cluster), platform, config))
         });
@@ -326,6 +326,7 @@ impl ClientFactory {
         if let Some(balancer) = &self.balancer {
             platform = Arc::new(HookedPlatform { inner: platform, hooks: balancer.clone() });
         }
+        let platform = meter::wrap_platform(platform);
         Client::new(Arc::clone(&self.cluster), platform, self.config.clone()).with_storage(None)
     }
 }

@@ -18,6 +18,7 @@ use tokio_util::task::TaskTracker;
 
 use super::changes::ChangePool;
 use super::driver::{Clock, Driver, User};
+use super::meter::Meter;
 use super::operations::{CHANGING_IDS, Operations, Run};
 use super::schedule::Schedule;
 use super::selection::AccountSelector;
@@ -130,10 +131,12 @@ impl Generator {
         let run = Arc::new(Run {
             operations,
             clock: Clock { start, start_us },
+            meter: Meter::new(),
             history: Mutex::default(),
             report: Mutex::new(Report::new(workload)),
         });
         let cpu_start = ProcessTime::try_now()?;
+        let mut traffic = Vec::new();
         std::thread::scope(|scope| {
             let (report, (_end_sender, end)) = (&run.report, mpsc::channel());
             scope.spawn(move || print_progress(report, start, &end));
@@ -142,7 +145,12 @@ impl Generator {
             for (time, kind) in schedule {
                 let (run, due) = (Arc::clone(&run), start + time);
                 std::thread::sleep(due.saturating_duration_since(Instant::now()));
-                tasks.spawn_on(async move { run.run_operation(kind, due).await }, runtime.handle());
+                while traffic.len() < time.as_secs() as usize {
+                    traffic.push(run.meter.take_traffic());
+                }
+                let task =
+                    async move { run.meter.measure(kind, run.run_operation(kind, due)).await };
+                tasks.spawn_on(task, runtime.handle());
             }
             tasks.close();
             runtime.block_on(tasks.wait());
@@ -150,6 +158,11 @@ impl Generator {
         });
 
         let mut report = run.report.lock().clone();
+        traffic.push(run.meter.take_traffic());
+        report.traffic = traffic;
+        for (kind, packets) in run.meter.count_packets() {
+            report.series.entry(kind).or_default().packets = packets;
+        }
         let lag = Latencies::compute(&report.scheduling_lag, 0..usize::MAX);
         report.generators.push(GeneratorUsage {
             lag_p99_ms: lag.p99_ms,

@@ -3,6 +3,7 @@
 mod changes;
 mod driver;
 mod generator;
+mod meter;
 mod network;
 mod operations;
 mod platform;

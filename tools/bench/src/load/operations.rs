@@ -12,6 +12,7 @@ use tokio::sync::Semaphore;
 
 use super::changes::ChangePool;
 use super::driver::{Clock, Completion, Driver, User};
+use super::meter::{Meter, measure_rounds};
 use super::platform::Stretching;
 use super::selection::{AccountSelector, has_device_key};
 use crate::AccountSet;
@@ -43,6 +44,7 @@ pub(super) struct Operations {
 pub(super) struct Run {
     pub(super) operations: Operations,
     pub(super) clock: Clock,
+    pub(super) meter: Meter,
     pub(super) history: Mutex<Vec<Operation>>,
     pub(super) report: Mutex<Report>,
 }
@@ -153,10 +155,14 @@ impl Run {
                 // Once per account, so that these failures never reach the guess limit.
                 if *try_revoked_passwords && old_password == 0 {
                     let timing = Timing { start: Instant::now(), ..timing };
-                    let login =
-                        driver.log_in(self.clock, &mut user, old_password, Stretching::Held);
-                    let completion = login.await;
-                    self.record_completion(Kind::RevokedPasswordLogin, timing, &user, completion);
+                    let kind = Kind::RevokedPasswordLogin;
+                    let try_password = async {
+                        let login =
+                            driver.log_in(self.clock, &mut user, old_password, Stretching::Held);
+                        let completion = login.await;
+                        self.record_completion(kind, timing, &user, completion);
+                    };
+                    self.meter.measure(kind, try_password).await;
                 }
                 user.password = new_password;
                 pool.lock().add_changed(user);
@@ -218,7 +224,9 @@ impl Run {
     ) {
         let scheduled_time = timing.due - self.clock.start;
         let lag = (kind != Kind::RevokedPasswordLogin).then(|| timing.start - timing.due);
-        self.report.lock().record_sample(Sample { kind, scheduled_time, lag, latency, result });
+        let rounds = latency.and_then(|_| measure_rounds(timing.start));
+        let sample = Sample { kind, scheduled_time, lag, latency, rounds, result };
+        self.report.lock().record_sample(sample);
     }
 }
 

@@ -4,10 +4,12 @@ mod histogram;
 pub mod merge;
 mod plot;
 mod summary;
+mod traffic;
 
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufReader, Read, Write};
+use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
@@ -21,10 +23,11 @@ use splitpass_protocol::OperatorIndex;
 
 pub use self::histogram::Histogram;
 pub use self::summary::{Latencies, PunctualSummary, Summary};
+pub use self::traffic::{Packets, Traffic, TrafficPerOperation};
 use crate::Shard;
 use crate::load::Workload;
 
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 const MAX_JSON_BYTES: u64 = 1 << 30;
 /// The most messages that a report keeps of each sort.
 const MAX_EXAMPLE_COUNT: usize = 20;
@@ -41,6 +44,8 @@ pub struct Report {
     pub series: BTreeMap<Kind, Series>,
     /// For each second, how long after their scheduled times its operations began.
     pub scheduling_lag: Vec<Histogram>,
+    /// For each second, what all operations sent in it. The last also has what they sent later.
+    pub traffic: Vec<Traffic>,
     /// Results that contradict the password, or whose token, proof or session key does not verify.
     pub wrong_result_count: u64,
     /// The first of those.
@@ -105,6 +110,10 @@ pub struct Series {
     pub latencies: Vec<Histogram>,
     /// The number of operations by result.
     pub results: BTreeMap<String, u64>,
+    /// See [`Sample::rounds`].
+    pub rounds: [Histogram; 2],
+    /// The messages of the operations and of their background tasks.
+    pub packets: Packets,
 }
 
 /// One finished operation.
@@ -118,6 +127,9 @@ pub struct Sample {
     pub lag: Option<Duration>,
     /// From the scheduled time to the expected result, or `None` for any other result.
     pub latency: Option<Duration>,
+    /// From the start to Argon2id, and from its end to the expected result. A change's second
+    /// duration includes its write. `None` for any other result, or without Argon2id.
+    pub rounds: Option<[Duration; 2]>,
     /// The name of the result.
     pub result: &'static str,
 }
@@ -131,6 +143,7 @@ impl Report {
             generators: Vec::new(),
             series: BTreeMap::new(),
             scheduling_lag: Vec::new(),
+            traffic: Vec::new(),
             wrong_result_count: 0,
             wrong_results: Vec::new(),
             history: splitpass_history::Report::default(),
@@ -166,6 +179,9 @@ impl Report {
         }
         let series = self.series.entry(sample.kind).or_default();
         get_or_extend(&mut series.latencies, second).record(sample.latency);
+        for (histogram, duration) in series.rounds.iter_mut().zip(sample.rounds.iter().flatten()) {
+            histogram.record(Some(*duration));
+        }
         *series.results.entry(sample.result.to_owned()).or_default() += 1;
     }
 
@@ -211,16 +227,32 @@ impl Report {
         for (kind, other_series) in other.series {
             let series = self.series.entry(kind).or_default();
             merge_histograms(&mut series.latencies, &other_series.latencies);
+            for (histogram, other) in series.rounds.iter_mut().zip(&other_series.rounds) {
+                histogram.merge(other);
+            }
+            series.packets = [series.packets, other_series.packets].into_iter().sum();
             for (result, count) in other_series.results {
                 *series.results.entry(result).or_default() += count;
             }
         }
         merge_histograms(&mut self.scheduling_lag, &other.scheduling_lag);
+        for (second, traffic) in other.traffic.into_iter().enumerate() {
+            let total = get_or_extend(&mut self.traffic, second);
+            *total = [*total, traffic].into_iter().sum();
+        }
         self.wrong_result_count += other.wrong_result_count;
         self.history.merge(other.history);
         append_examples(&mut self.wrong_results, other.wrong_results);
         append_examples(&mut self.failures, other.failures);
         Ok(())
+    }
+
+    /// Returns the traffic in `seconds`, divided by the operations of all kinds that were due then.
+    pub fn compute_mean_traffic(&self, seconds: Range<usize>) -> TrafficPerOperation {
+        let iter_histograms = |series| slice_seconds(series, &seconds);
+        let histograms = self.series.values().flat_map(|it| iter_histograms(&it.latencies[..]));
+        let traffic: Traffic = slice_seconds(&self.traffic, &seconds).iter().copied().sum();
+        traffic.compute_means(histograms.map(Histogram::count_all).sum())
     }
 
     /// Returns the latencies of `kind` for each second.
@@ -229,9 +261,15 @@ impl Report {
     }
 }
 
-fn get_or_extend(histograms: &mut Vec<Histogram>, index: usize) -> &mut Histogram {
-    histograms.resize_with(histograms.len().max(index + 1), Histogram::default);
-    &mut histograms[index]
+fn get_or_extend<T: Default>(values: &mut Vec<T>, index: usize) -> &mut T {
+    values.resize_with(values.len().max(index + 1), T::default);
+    &mut values[index]
+}
+
+/// Returns the elements of `values`, which has one per second, that exist in `seconds`.
+fn slice_seconds<'a, T>(values: &'a [T], seconds: &Range<usize>) -> &'a [T] {
+    let end = seconds.end.min(values.len());
+    &values[seconds.start.min(end)..end]
 }
 
 fn merge_histograms(histograms: &mut Vec<Histogram>, others: &[Histogram]) {

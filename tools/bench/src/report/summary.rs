@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use serde::Serialize;
 
-use super::{GeneratorUsage, Histogram, Kind, Report};
+use super::{GeneratorUsage, Histogram, Kind, Report, TrafficPerOperation, slice_seconds};
 
 /// The length of the sliding interval whose worst quantiles are reported.
 const INTERVAL_S: usize = 5;
@@ -25,6 +25,8 @@ pub struct Summary {
     pub violation_count: u64,
     /// See [`Report::history`].
     pub history: splitpass_history::Report,
+    /// The traffic of all kinds of operations.
+    pub per_operation: TrafficPerOperation,
     /// Logins in each step of the workload.
     pub steps: Vec<StepSummary>,
     /// Every kind of operation.
@@ -93,6 +95,7 @@ pub struct StepSummary {
     goodput_per_s: f64,
     #[serde(flatten)]
     latencies: Latencies,
+    per_operation: TrafficPerOperation,
 }
 
 /// The operations of one kind.
@@ -101,13 +104,21 @@ pub struct KindSummary {
     #[serde(flatten)]
     latencies: Latencies,
     results: BTreeMap<String, u64>,
+    per_operation: TrafficPerOperation,
+    rounds: [RoundSummary; 2],
+}
+
+/// Quantiles of one element of [`super::Sample::rounds`].
+#[derive(Clone, Copy, Debug, Serialize)]
+struct RoundSummary {
+    p50_ms: f64,
+    p99_ms: f64,
 }
 
 impl Latencies {
     /// Summarizes the part `seconds` of `histograms`, which has one element per second.
     pub fn compute(histograms: &[Histogram], seconds: Range<usize>) -> Self {
-        let end = seconds.end.min(histograms.len());
-        let histograms = &histograms[seconds.start.min(end)..end];
+        let histograms = slice_seconds(histograms, &seconds);
         let (mut worst_p99, mut worst_interval_p999_ms) = ((0.0, seconds.start), 0.0_f64);
         let windows = histograms.windows(histograms.len().clamp(1, INTERVAL_S));
         for (start_s, interval) in (seconds.start..).zip(windows.map(sum_histograms)) {
@@ -145,11 +156,21 @@ impl Summary {
             end_s += step.duration_s as usize;
             let latencies = Latencies::compute(login_latencies, start_s..end_s);
             let goodput_per_s = (latencies.ok_count as f64 / f64::from(step.duration_s)).round();
-            StepSummary { start_s, login_rate: step.login_rate, goodput_per_s, latencies }
+            let per_operation = report.compute_mean_traffic(start_s..end_s);
+            let login_rate = step.login_rate;
+            StepSummary { start_s, login_rate, goodput_per_s, latencies, per_operation }
         });
         let operations = report.series.iter().map(|(kind, series)| {
             let latencies = compute_total(&series.latencies);
-            (*kind, KindSummary { latencies, results: series.results.clone() })
+            let per_operation = series.packets.compute_means(latencies.scheduled_count);
+            let rounds = series.rounds.each_ref().map(|histogram| RoundSummary {
+                p50_ms: histogram.compute_quantile_ms(0.5),
+                p99_ms: histogram.compute_quantile_ms(0.99),
+            });
+            (
+                *kind,
+                KindSummary { latencies, results: series.results.clone(), per_operation, rounds },
+            )
         });
         let logins = compute_total(login_latencies);
         let generators = &report.generators;
@@ -163,6 +184,7 @@ impl Summary {
             wrong_result_count: report.wrong_result_count,
             violation_count: report.history.count_violations(),
             history: report.history.clone(),
+            per_operation: report.compute_mean_traffic(0..usize::MAX),
             steps: steps.collect(),
             operations: operations.collect(),
             scheduling_lag: compute_total(&report.scheduling_lag),
@@ -175,6 +197,26 @@ impl Summary {
             wrong_results: report.wrong_results.clone(),
             failures: report.failures.clone(),
         }
+    }
+
+    fn write_traffic(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:<24}", "rounds; per operation")?;
+        for title in ["1st p50", "1st p99", "2nd p50", "2nd p99", "UDP sent", "received", "HTTP"] {
+            write!(formatter, "{title:>10}")?;
+        }
+        writeln!(formatter, " connections")?;
+        for (kind, KindSummary { per_operation, rounds, .. }) in &self.operations {
+            write!(formatter, "{:<24}", format!("{kind:?}"))?;
+            for RoundSummary { p50_ms, p99_ms } in rounds {
+                write!(formatter, "{p50_ms:>10.1}{p99_ms:>10.1}")?;
+            }
+            writeln!(formatter, "{per_operation}")?;
+        }
+        for step in self.steps.iter().filter(|_| self.steps.len() > 1) {
+            let title = format!("All operations from {} s", step.start_s);
+            writeln!(formatter, "{title:<64}{}", step.per_operation)?;
+        }
+        writeln!(formatter, "{:<64}{}", "All operations", self.per_operation)
     }
 
     /// Prints the figures, and returns failure if a result was wrong or a promise was violated.
@@ -204,7 +246,7 @@ impl fmt::Display for Summary {
             write!(formatter, "{title:>10}")?;
         }
         writeln!(formatter)?;
-        for (kind, KindSummary { latencies, results }) in &self.operations {
+        for (kind, KindSummary { latencies, results, .. }) in &self.operations {
             writeln!(formatter, "{:<24}{latencies}  {results:?}", format!("{kind:?}"))?;
         }
         writeln!(formatter, "{:<24}{}", "Scheduling lag", self.scheduling_lag)?;
@@ -215,10 +257,11 @@ impl fmt::Display for Summary {
             writeln!(formatter, "{:<24}{logins}  {note}", "Login, without lagging")?;
         }
         for step in self.steps.iter().filter(|_| self.steps.len() > 1) {
-            let StepSummary { start_s, login_rate, goodput_per_s, latencies } = step;
+            let StepSummary { start_s, login_rate, goodput_per_s, latencies, .. } = step;
             let title = format!("From {start_s} s, {login_rate:.0}/s");
             writeln!(formatter, "{title:<24}{latencies}  goodput {goodput_per_s}/s")?;
         }
+        self.write_traffic(formatter)?;
         writeln!(
             formatter,
             "{} generators ({} missing): {} us of CPU per login, utilization at most {}",
