@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tracing::Level;
-use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
+use tracing_appender::non_blocking::{NonBlocking, NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::layer::SubscriberExt;
 use tracing_subscriber::{Layer, fmt};
@@ -21,6 +21,15 @@ const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Dropping it flushes the diagnostic log, unless the reader has stalled.
 pub struct LogGuard(Option<WorkerGuard>);
+
+impl LogGuard {
+    /// Starts the thread that writes to standard error.
+    pub fn start_writer() -> (NonBlocking, Self) {
+        let builder = NonBlockingBuilder::default().buffered_lines_limit(MAX_BUFFERED_LINES);
+        let (writer, guard) = builder.finish(std::io::stderr());
+        (writer, Self(Some(guard)))
+    }
+}
 
 impl Drop for LogGuard {
     fn drop(&mut self) {
@@ -41,8 +50,7 @@ pub(crate) fn install_subscriber(
     audit_log: Option<Arc<AuditLog>>,
 ) -> Result<LogGuard, ServerError> {
     let filter = parse_filter(config)?;
-    let builder = NonBlockingBuilder::default().buffered_lines_limit(MAX_BUFFERED_LINES);
-    let (writer, guard) = builder.finish(std::io::stderr());
+    let (writer, guard) = LogGuard::start_writer();
 
     let diagnostic_layer = match config.format {
         LogFormat::Json => fmt::layer().json().flatten_event(true).with_writer(writer).boxed(),
@@ -58,7 +66,7 @@ pub(crate) fn install_subscriber(
         tracing_subscriber::registry().with(diagnostic_layer.with_filter(filter)).with(audit_layer);
     tracing::subscriber::set_global_default(subscriber)
         .map_err(|error| ServerError::Runtime(std::io::Error::other(error)))?;
-    Ok(LogGuard(Some(guard)))
+    Ok(guard)
 }
 
 /// Routine audit events stay out of the diagnostic log unless a directive names `audit`.

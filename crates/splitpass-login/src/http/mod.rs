@@ -1,0 +1,5 @@
+//! The HTTP server.
+
+mod browser;
+
+pub use self::browser::{Browser, Cookie};

@@ -1,0 +1,26 @@
+//! An OpenID Connect provider whose passwords a Splitpass cluster checks.
+//!
+//! [`run_program`] is the `splitpass-login` command. `docs/guide/login-service.md` is its manual.
+
+#![allow(dead_code, unused_imports, reason = "the port of apps/login/src/server is incomplete")]
+
+mod accounts;
+mod api;
+mod commands;
+mod config;
+mod database;
+mod error;
+mod http;
+mod jobs;
+mod log;
+mod mail;
+mod metrics;
+mod oidc;
+mod pages;
+mod program;
+mod sealing;
+mod secrets;
+mod service;
+mod time;
+
+pub use self::program::run_program;

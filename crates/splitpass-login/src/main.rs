@@ -1,0 +1,5 @@
+//! The `splitpass-login` command.
+
+fn main() -> std::process::ExitCode {
+    splitpass_login::run_program()
+}

@@ -1,0 +1,57 @@
+//! What the requests and jobs of one instance share.
+
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use borsh::{BorshDeserialize, BorshSerialize};
+use tokio_util::sync::CancellationToken;
+
+use crate::accounts;
+use crate::config::Config;
+use crate::database::Database;
+use crate::jobs::JOB_NAMES;
+use crate::metrics::{LabeledCounter, Metrics};
+use crate::sealing::SealingKeys;
+use crate::secrets::Secrets;
+
+/// `serve` and the commands for support staff each open one.
+pub struct Service {
+    /// As at the start. A reload changes no key that is read from here.
+    pub config: Config,
+    pub lookup_key: String,
+    pub database: Database,
+    pub metrics: Metrics,
+    pub job_failures: LabeledCounter,
+    /// Ends the background jobs.
+    pub shutdown: CancellationToken,
+    pub accounts: accounts::State,
+    sealing_keys: ArcSwap<SealingKeys>,
+}
+
+impl Service {
+    pub async fn open(config: Config) -> anyhow::Result<Arc<Self>> {
+        let secrets = Secrets::read(&config.secrets_file)?;
+        let database = Database::open(&config).await?;
+        let metrics = Metrics::default();
+        let help = "Failed runs of background jobs";
+        Ok(Arc::new(Self {
+            accounts: accounts::State::open(&config, &secrets, &database, &metrics).await?,
+            job_failures: metrics.create_counter("job_failures", help, "task", JOB_NAMES),
+            sealing_keys: ArcSwap::from_pointee(SealingKeys::new(&secrets.cookie_keys)),
+            lookup_key: secrets.lookup_key,
+            shutdown: CancellationToken::new(),
+            config,
+            database,
+            metrics,
+        }))
+    }
+
+    /// Seals `value` under `cookieKeys`, so it must be needed for at most an hour.
+    pub fn seal(&self, purpose: &str, value: &impl BorshSerialize) -> String {
+        self.sealing_keys.load().seal(purpose, value)
+    }
+
+    pub fn unseal<T: BorshDeserialize>(&self, purpose: &str, text: &str) -> Option<T> {
+        self.sealing_keys.load().unseal(purpose, text)
+    }
+}
