@@ -122,10 +122,15 @@ impl Engine {
             {
                 return Ok(value.map(<[u8]>::to_vec));
             }
-            // The database may fault a page in, so no lock is held while it is read.
+            // The database may read from the disk, so no lock is held while it is read.
             drop(overlay);
-            match self.database.open_snapshot()?.get(table, key)? {
-                Some(value) => Ok(Some(value.to_vec())),
+            let value = match self.guard.is_damaged() {
+                // A file with one corrupt page gets every check, also of the neighboring leaves.
+                true => self.database.get_through_snapshot(table, key)?,
+                false => self.database.get(table, key)?,
+            };
+            match value {
+                Some(value) => Ok(Some(value)),
                 None => {
                     self.check_pages_intact()?;
                     self.database.check_undamaged(table, key, key).map(|()| None)
@@ -294,9 +299,7 @@ impl Engine {
     }
 
     fn may_be_in_database(&self, table: Table, key: &[u8]) -> bool {
-        (self.database.open_snapshot())
-            .and_then(|snapshot| Ok(snapshot.get(table, key)?.is_some()))
-            .unwrap_or(true)
+        !matches!(self.database.get(table, key), Ok(None))
     }
 }
 

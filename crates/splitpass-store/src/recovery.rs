@@ -69,6 +69,7 @@ pub(crate) fn recover_store(
             .with_path(path)?;
     }
 
+    contents.database.extend_cache(options.memory_budget_bytes / 8);
     let log_path = directory.get_log_path();
     let writer = match contents.writer {
         Some(writer) => writer,
@@ -158,15 +159,13 @@ fn load_contents(directory: &DataDirectory) -> Result<Contents, DatabaseError> {
     let log_path = directory.get_log_path();
     create_directory(&log_path)?;
     let mut memtable = Memtable::default();
-    let snapshot = database.open_snapshot()?;
     let log = ReplayedLog::read(&log_path, &state, |batch: WriteBatch| {
         for mutation in batch.0 {
             let needs_tombstone = mutation.value.is_none()
-                && !matches!(snapshot.get(mutation.table, &mutation.key), Ok(None));
+                && !matches!(database.get(mutation.table, &mutation.key), Ok(None));
             memtable.apply_mutation(mutation, needs_tombstone);
         }
     })?;
-    drop(snapshot);
     log.check_end(&state)?;
 
     let (mut segments, mut stale_headers, mut last_group) = (Vec::new(), Vec::new(), None);

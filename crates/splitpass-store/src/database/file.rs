@@ -108,7 +108,7 @@ pub(super) fn read_state_table(
 /// Returns the keys and stored values of the table [`STATE_NAME`].
 fn read_state_rows(pages: &PageFile) -> Result<Vec<Row>> {
     read_rows(pages, STATE_NAME, usize::MAX, |node| match pages.recover_node(node)? {
-        Some(_) => Ok(Some((node.key.to_vec(), pages.read_value(node)?))),
+        Some(_) => Ok(Some((node.key.to_vec(), pages.read_value(node)?.into_owned()))),
         None => Err(DatabaseError::Corrupt("the state row is invalid".to_owned())),
     })
 }

@@ -1,9 +1,11 @@
 //! The LMDB environment that holds checkpointed rows, each with a checksum.
 
+mod cache;
 mod digests;
 mod file;
 mod isolation;
 mod lock_table;
+mod lookup;
 mod pages;
 mod paths;
 mod prefetch;
@@ -25,6 +27,7 @@ use heed::{CommitOrAbort, EnvFlags, EnvOpenOptions, MdbError, RoTxn, RwTxn, With
 use parking_lot::{Mutex, RwLock};
 use splitpass_protocol::store::{DamagedRange, Row, Table};
 
+use self::cache::CacheBudget;
 pub(crate) use self::digests::DigestFile;
 pub(crate) use self::file::DatabaseFile;
 use self::lock_table::LockTable;
@@ -89,6 +92,7 @@ pub(crate) struct Database {
     writer_lock: Mutex<()>,
     /// Of the last transaction. `None` if they could not be read.
     trees: RwLock<Option<Arc<Trees>>>,
+    cache_budget: Arc<CacheBudget>,
     login_hits: HitCounter,
     damaged_ranges: RwLock<Vec<DamagedRange>>,
     /// Changes before a damaged range is cleared.
@@ -245,6 +249,7 @@ impl Database {
             environment: RwLock::new(Some(Arc::new(environment))),
             writer_lock: Mutex::new(()),
             trees: RwLock::new(None),
+            cache_budget: Arc::default(),
             login_hits: HitCounter::default(),
             damaged_ranges: RwLock::new(damaged_ranges),
             clear_count: AtomicU64::new(0),
@@ -287,10 +292,14 @@ impl Database {
 
     /// The caller holds the writer's lock, and has closed the environment.
     fn reopen_environment(&self) -> Result<Environment, DatabaseError> {
+        let lock_table = self.lock_table.as_ref();
         // LMDB would create a missing file.
-        self.check_file()?;
-        self.update_trees()?;
-        Environment::open(&self.path, self.map_bytes, self.lock_table.as_ref(), Some(self.identity))
+        (self.check_file().and_then(|()| self.update_trees()))
+            .and_then(|()| {
+                Environment::open(&self.path, self.map_bytes, lock_table, Some(self.identity))
+            })
+            // Lookups need no environment, but must fail with it.
+            .inspect_err(|_| *self.trees.write() = None)
     }
 
     /// Fails unless the database's path still names its file, and that has not been rolled back. The
@@ -403,7 +412,10 @@ impl Database {
         if let Err(error) = self.digests.record_transaction(&self.file) {
             tracing::warn!(%error, "cannot write the digests of the database's pages");
         }
-        let trees = Trees::read(&self.file, &self.digests).map(Arc::new);
+        let previous_trees = self.trees.read().clone();
+        let trees =
+            Trees::read(&self.file, &self.digests, &self.cache_budget, previous_trees.as_deref());
+        let trees = trees.map(Arc::new);
         *self.trees.write() = trees.as_ref().ok().cloned();
         trees.map(drop)
     }

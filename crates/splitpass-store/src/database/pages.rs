@@ -1,14 +1,18 @@
 //! Reads LMDB's file page by page, for what its API lacks: checking the structure without mapping
-//! the file, locating a row without reading it, and zeroing the bytes that no row uses. The layout is LMDB's data version 1 on a 64-bit
+//! the file, and zeroing the bytes that no row uses. The layout is LMDB's data version 1 on a 64-bit
 //! machine.
 
+use std::borrow::Cow;
 use std::fs::File;
 use std::io;
 use std::ops::{ControlFlow, Range};
 use std::os::unix::fs::FileExt;
 
+use smallvec::SmallVec;
+use splitpass_protocol::store::Table;
 use twox_hash::XxHash3_64;
 
+use super::cache::Bounds;
 use super::digests::DigestFile;
 use super::rows::verify_value;
 use super::{DatabaseError, PAGE_HEADER_BYTES};
@@ -209,10 +213,10 @@ impl<'a> PageFile<'a> {
     }
 
     /// Returns the value of a leaf's `node`.
-    pub(super) fn read_value(&self, node: &Node) -> Result<Vec<u8>> {
+    pub(super) fn read_value<'b>(&self, node: &Node<'b>) -> Result<Cow<'b, [u8]>> {
         let length = node.size as usize;
         if node.flags != OVERFLOW_NODE_FLAG {
-            return Ok(get_slice(node.data, 0..length)?.to_vec());
+            return Ok(get_slice(node.data, 0..length)?.into());
         }
         let number = get_u64(node.data, 0)?;
         let header = self.read_pages(number, 1)?;
@@ -224,7 +228,7 @@ impl<'a> PageFile<'a> {
         let pages = self.read_pages(number, end.div_ceil(self.page_bytes))?;
         self.verify_overflow(number, node.key, &pages[PAGE_HEADER_BYTES..end])?;
         self.zero_unused_bytes(number, &pages, end..pages.len())?;
-        Ok(pages[PAGE_HEADER_BYTES..end].to_vec())
+        Ok(pages[PAGE_HEADER_BYTES..end].to_vec().into())
     }
 
     /// Zeroes a page that nothing uses.
@@ -241,9 +245,8 @@ impl<'a> PageFile<'a> {
     fn zero_unused_bytes(&self, number: u64, pages: &[u8], range: Range<usize>) -> Result<()> {
         let offset = number * self.page_bytes as u64 + range.start as u64;
         let bytes = get_slice(pages, range)?;
-        let zeros = vec![0; bytes.len()];
-        if self.is_zeroing && *bytes != *zeros {
-            self.file.write_all_at(&zeros, offset)?;
+        if self.is_zeroing && bytes.iter().fold(0, |bits, byte| bits | byte) != 0 {
+            self.file.write_all_at(&vec![0; bytes.len()], offset)?;
         }
         Ok(())
     }
@@ -255,7 +258,7 @@ impl<'a> PageFile<'a> {
         visit: impl FnOnce(bool, &[Node]) -> Result<T>,
     ) -> Result<T> {
         let page = self.read_pages(number, 1)?;
-        let (is_leaf, nodes) = self.parse_page(number, &page)?;
+        let (is_leaf, nodes) = self.parse_page(number, &page, None)?;
         visit(is_leaf, &nodes)
     }
 
@@ -271,7 +274,7 @@ impl<'a> PageFile<'a> {
         }
         let page = self.read_pages(number, 1)?;
         require(depth < MAX_DEPTH, number)?;
-        let (is_leaf, nodes) = self.parse_page(number, &page)?;
+        let (is_leaf, nodes) = self.parse_page(number, &page, None)?;
         if is_leaf {
             return visit(&nodes);
         }
@@ -285,23 +288,23 @@ impl<'a> PageFile<'a> {
         Ok(ControlFlow::Continue(()))
     }
 
-    /// Returns the nodes of `page`, if it is valid as the root of `depth` levels whose keys are at least
-    /// `lower_bound` and below `upper_bound`. A leaf may have corrupt rows.
+    /// Returns the nodes of `page`, if it is valid as the root of `depth` levels of `table` whose keys
+    /// are within `bounds`. A leaf may have corrupt rows.
     pub(super) fn check_page<'b>(
         &self,
         number: u64,
         page: &'b [u8],
         depth: u16,
-        lower_bound: &[u8],
-        upper_bound: Option<&[u8]>,
+        bounds: Bounds,
+        table: Option<Table>,
     ) -> Result<Vec<Node<'b>>> {
-        let (is_leaf, nodes) = self.parse_page(number, page)?;
+        let (is_leaf, nodes) = self.parse_page(number, page, table.filter(|_| depth == 1))?;
         let is_depth_valid = (1..=MAX_DEPTH).contains(&depth.into()) && is_leaf == (depth == 1);
         require(is_depth_valid && !nodes.is_empty(), number)?;
         // The first child has no key.
         let keyed_nodes = &nodes[usize::from(!is_leaf)..];
         for node in keyed_nodes.first().into_iter().chain(keyed_nodes.last()) {
-            if node.key < lower_bound || upper_bound.is_some_and(|bound| node.key >= bound) {
+            if node.key < bounds.lower || bounds.upper.is_some_and(|bound| node.key >= bound) {
                 require(
                     is_leaf && verify_value(node.key, &self.read_value(node)?).is_none(),
                     number,
@@ -320,7 +323,12 @@ impl<'a> PageFile<'a> {
     }
 
     /// Checks the layout and the digest of `page`, and returns whether it is a leaf, and its nodes.
-    fn parse_page<'b>(&self, number: u64, page: &'b [u8]) -> Result<(bool, Vec<Node<'b>>)> {
+    fn parse_page<'b>(
+        &self,
+        number: u64,
+        page: &'b [u8],
+        leaf_owner: Option<Table>,
+    ) -> Result<(bool, Vec<Node<'b>>)> {
         require(get_u64(page, 0)? == number, number)?;
         let [lower, upper] = [get_u16(page, 12)?, get_u16(page, 14)?].map(usize::from);
         let pointers = get_slice(page, PAGE_HEADER_BYTES..lower)?;
@@ -336,7 +344,8 @@ impl<'a> PageFile<'a> {
         };
         // Nodes fill the page from `upper` on, so a gap is a node whose pointer is lost.
         // Each begins where another ends, so that only the two outer boundaries occur once.
-        let (mut boundaries, mut node_bytes) = (vec![0_u64; self.page_bytes / 64 + 1], 0);
+        let (mut boundaries, mut node_bytes) =
+            (SmallVec::<[u64; 65]>::from_elem(0, self.page_bytes / 64 + 1), 0);
         for extent in nodes
             .iter()
             .map(|node| node.get_extent(page_flags))
@@ -354,7 +363,7 @@ impl<'a> PageFile<'a> {
         for node in &mut nodes {
             node.bytes = &page[node.offset..][..node.get_length(page_flags)];
         }
-        self.verify_nodes(number, &mut nodes)?;
+        self.verify_nodes(number, &mut nodes, leaf_owner)?;
         self.zero_unused_bytes(number, page, lower..upper)?;
         Ok((page_flags == LEAF_PAGE_FLAG, nodes))
     }
@@ -369,25 +378,6 @@ impl Tree {
             depth: get_u16(description, DEPTH_OFFSET)?,
             row_count: get_u64(description, ROW_COUNT_OFFSET)?,
         })
-    }
-
-    /// Returns the offset of the leaf that covers `key`, without reading that leaf. The result is
-    /// arbitrary if later transactions have reused the tree's pages.
-    pub(super) fn locate_leaf(self, file: &File, page_bytes: usize, key: &[u8]) -> Result<u64> {
-        let (mut page, mut offset) =
-            (vec![0; page_bytes], self.root.wrapping_mul(page_bytes as u64));
-        for _ in 1..self.depth {
-            file.read_exact_at(&mut page, offset)?;
-            let pointers =
-                get_slice(&page, PAGE_HEADER_BYTES..get_u16(&page, 12)?.into())?.as_chunks().0;
-            let parse = |pointer: &[u8; 2]| Node::parse(&page, u16::from_ne_bytes(*pointer).into());
-            require(!pointers.is_empty(), offset)?;
-            // The first child has no key.
-            let index =
-                pointers[1..].partition_point(|it| parse(it).is_ok_and(|node| node.key <= key));
-            offset = parse(&pointers[index])?.get_child().wrapping_mul(page_bytes as u64);
-        }
-        Ok(offset)
     }
 }
 

@@ -5,9 +5,12 @@
 
 use std::fs::File;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use splitpass_protocol::store::Table;
 
+use super::cache::{Bounds, Branch, CacheBudget};
 use super::digests::DigestFile;
 use super::pages::{NO_PAGE, Node, PageFile, Tree};
 use super::rows::{build_next_key, verify_value};
@@ -34,7 +37,10 @@ pub(super) struct Trees {
     file_page_count: u64,
     transaction_id: u64,
     main_tree: Tree,
+    is_main_tree_checked: AtomicBool,
     by_table: Vec<Tree>,
+    /// By table: what lookups remember of it, unless it is empty.
+    roots: Vec<Option<Branch>>,
 }
 
 /// A leaf that has been checked.
@@ -47,12 +53,30 @@ pub(super) struct Leaf {
 }
 
 impl Trees {
-    /// The caller holds the writer's lock.
-    pub(super) fn read(file: &Arc<File>, digests: &Arc<DigestFile>) -> Result<Self> {
+    /// Keeps what lookups remember of the unchanged pages of `previous`. The caller holds the writer's lock.
+    pub(super) fn read(
+        file: &Arc<File>,
+        digests: &Arc<DigestFile>,
+        budget: &Arc<CacheBudget>,
+        previous: Option<&Self>,
+    ) -> Result<Self> {
         let pages = PageFile::read(file)?.with_digests(Some(digests))?;
         let by_table = Table::ALL.into_iter().map(|table| pages.find_tree(&get_table_name(table)));
+        let by_table: Vec<_> = by_table.collect::<Result<_>>()?;
+        // Two transactions later, a page's number may be that of another page.
+        let previous =
+            previous.filter(|it| pages.transaction_id.wrapping_sub(it.transaction_id) <= 1);
+        let roots = Table::ALL.into_iter().zip(&by_table).map(|(table, tree)| {
+            let root = Branch::above_root(table, *tree, budget)?;
+            if let Some(previous_root) = previous.and_then(|it| it.get_root(table)) {
+                root.inherit_entries(&pages, Bounds::default(), previous_root);
+            }
+            Some(root)
+        });
         Ok(Self {
-            by_table: by_table.collect::<Result<_>>()?,
+            roots: roots.collect(),
+            by_table,
+            is_main_tree_checked: AtomicBool::new(false),
             file: Arc::clone(file),
             digests: pages.digests.map(|_| Arc::clone(digests)),
             page_bytes: pages.page_bytes,
@@ -62,8 +86,17 @@ impl Trees {
         })
     }
 
-    pub(super) fn get_tree(&self, table: Table) -> Tree {
-        self.by_table[table as usize]
+    pub(super) fn get_root(&self, table: Table) -> Option<&Branch> {
+        self.roots[table as usize].as_ref()
+    }
+
+    /// Checks the main tree, unless a lookup in this transaction already has.
+    pub(super) fn check_main_tree_once(&self) -> Result<()> {
+        if !self.is_main_tree_checked.load(Relaxed) {
+            self.get_pages().check_main_tree()?;
+            self.is_main_tree_checked.store(true, Relaxed);
+        }
+        Ok(())
     }
 
     /// Checks the leaves that hold `key` and its two neighbors. Returns the last of them.
@@ -139,7 +172,7 @@ impl Trees {
         Ok(())
     }
 
-    fn get_pages(&self) -> PageFile<'_> {
+    pub(super) fn get_pages(&self) -> PageFile<'_> {
         let mut pages = PageFile::with_size(&self.file, self.page_bytes, self.file_page_count);
         pages.digests = self.digests.as_deref();
         (pages.transaction_id, pages.main_tree) = (self.transaction_id, self.main_tree);
@@ -177,17 +210,16 @@ impl Trees {
         visit: impl LeafVisitor,
     ) -> Result<Option<Leaf>> {
         let pages = self.get_pages();
-        let Tree { root: mut number, mut depth, row_count } = self.get_tree(table);
+        let Tree { root: mut number, mut depth, row_count } = self.by_table[table as usize];
         if (number, depth, row_count) == (NO_PAGE, 0, 0) {
             return Ok(None);
         }
         let (mut lower_bound, mut upper_bound) = (Vec::new(), None);
         loop {
             let page = pages.read_pages(number, 1)?;
-            let nodes =
-                pages.check_page(number, &page, depth, &lower_bound, upper_bound.as_deref())?;
+            let bounds = Bounds { lower: &lower_bound, upper: upper_bound.as_deref() };
+            let nodes = pages.check_page(number, &page, depth, bounds, Some(table))?;
             if depth == 1 {
-                pages.verify_leaf_owner(number, table)?;
                 visit(&pages, &nodes)?;
                 let [first_key, last_key] = [0, nodes.len() - 1].map(|it| nodes[it].key.to_vec());
                 return Ok(Some(Leaf { lower_bound, upper_bound, first_key, last_key }));

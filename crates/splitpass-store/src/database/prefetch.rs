@@ -1,6 +1,6 @@
 //! Begins the disk read of an account's login record, so that the reads of one batch overlap.
 //!
-//! A read through the mapping blocks its worker for each page in turn. See `journal/cold-reads.md`.
+//! A read blocks its worker for each page in turn. See `journal/cold-reads.md`.
 
 use std::fs::File;
 use std::sync::atomic::AtomicU32;
@@ -12,7 +12,7 @@ use super::Database;
 
 /// After this many consecutive reads without a miss, the table counts as cached.
 const WARM_READ_COUNT: u32 = 1024;
-/// One read in this many then looks for its page, which costs a system call per level of the tree.
+/// One read in this many then looks for its page, which costs a system call.
 const SAMPLING_PERIOD: u32 = 16;
 
 /// The reads since the last one whose page was not in memory.
@@ -39,8 +39,7 @@ impl Database {
     }
 
     pub(crate) fn locate_login(&self, key: &[u8]) -> Option<u64> {
-        let tree = self.trees.read().as_ref()?.get_tree(Table::Logins);
-        tree.locate_leaf(&self.file, self.page_bytes, key).ok()
+        Some(self.locate_leaf(Table::Logins, key)? * self.page_bytes as u64)
     }
 }
 

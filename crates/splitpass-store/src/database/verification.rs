@@ -48,21 +48,28 @@ impl PageFile<'_> {
     }
 
     /// Fails if the page `number`, to which the tree of `table` leads, was written for another tree.
-    pub(super) fn verify_leaf_owner(&self, number: u64, table: Table) -> Result<()> {
-        let is_valid = match self.read_entry(number)?.map(|entry| entry.kind) {
-            None => true,
-            Some(PageKind::Leaf(owner)) => owner == table,
+    fn verify_leaf_owner(&self, number: u64, kind: PageKind, table: Table) -> Result<()> {
+        let is_valid = match kind {
+            PageKind::Leaf(owner) => owner == table,
             // A later transaction may have replaced the leaf. It commits before the entry changes.
-            Some(PageKind::OtherRows) => self.read_last_transaction_id()? > self.transaction_id,
-            Some(PageKind::Index) => false,
+            PageKind::OtherRows => self.read_last_transaction_id()? > self.transaction_id,
+            PageKind::Index => false,
         };
         require(is_valid, number)
     }
 
     /// Fails unless `nodes` are those that were written to the page `number`. Rows may have one flipped
     /// bit each, and one row may be corrupt beyond that, for which this sets [`Node::is_lost`].
-    pub(super) fn verify_nodes(&self, number: u64, nodes: &mut [Node]) -> Result<()> {
+    pub(super) fn verify_nodes(
+        &self,
+        number: u64,
+        nodes: &mut [Node],
+        leaf_owner: Option<Table>,
+    ) -> Result<()> {
         let Some(entry) = self.read_entry(number)? else { return Ok(()) };
+        leaf_owner
+            .into_iter()
+            .try_for_each(|table| self.verify_leaf_owner(number, entry.kind, table))?;
         if PageDigest::compute(nodes.iter().map(|node| node.bytes)) == entry.digest {
             return Ok(());
         }

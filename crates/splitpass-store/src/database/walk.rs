@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use splitpass_protocol::store::Table;
 
+use super::cache::Bounds;
 use super::digests::ignore_corruption;
 use super::pages::{NO_PAGE, PageFile, require};
 use super::rows::verify_value;
@@ -161,10 +162,8 @@ impl<'a> Walk<'a> {
         upper_bound: Option<&[u8]>,
     ) -> Result<(Vec<Item>, Vec<Child>)> {
         let page = self.pages.read_pages(number, 1)?;
-        let nodes = self.pages.check_page(number, &page, depth, lower_bound, upper_bound)?;
-        if let Some(table) = self.table.filter(|_| depth == 1) {
-            self.pages.verify_leaf_owner(number, table)?;
-        }
+        let bounds = Bounds { lower: lower_bound, upper: upper_bound };
+        let nodes = self.pages.check_page(number, &page, depth, bounds, self.table)?;
         self.take_page(number)?;
         if depth > 1 {
             let children = nodes.iter().map(|node| (node.key.to_vec(), node.get_child()));

@@ -7,6 +7,7 @@ mod erasure;
 pub(crate) mod faults;
 mod files;
 mod internal_pages;
+mod lookups;
 mod model;
 mod origin;
 mod pages;
