@@ -83,20 +83,22 @@ impl Node {
         packet: &RequestPacket,
         serve: impl FnOnce(Request) -> F,
     ) -> Option<ReplyPacket> {
-        self.answer_packet(packet, |request, _| serve(request)).await
+        let serve = async |request, _| {
+            serve(self.join_write_halves(packet, request).await.ok_or(None)?).await.map_err(Some)
+        };
+        self.answer_packet(packet, serve).await
     }
 
-    /// As [`Self::handle_packet`], and also passes the request's channel to `serve`.
-    pub(crate) async fn answer_packet<F: Future<Output = Result<Reply, Hint>>>(
+    /// As [`Self::handle_packet`], and also passes the request's channel to `serve`, whose
+    /// `Err(None)` means silence.
+    pub(crate) async fn answer_packet<F: Future<Output = Result<Reply, Option<Hint>>>>(
         &self,
         packet: &RequestPacket,
         serve: impl FnOnce(Request, Arc<Channel>) -> F,
     ) -> Option<ReplyPacket> {
         let body = match &packet.body {
             RequestBody::Sealed(sealed) => self.answer_sealed_request(sealed, serve).await?,
-            RequestBody::GetCluster(_) => {
-                ReplyBody::Cluster(encode(self.get_cluster().get_document()))
-            }
+            unsealed => unsealed.answer_unsealed(&self.get_cluster())?,
         };
         Some(ReplyPacket { id: packet.get_id(), body })
     }
@@ -111,7 +113,7 @@ impl Node {
             .is_some_and(|it| it.packet_count.try_update(Relaxed, Relaxed, increment).is_ok())
     }
 
-    async fn answer_sealed_request<F: Future<Output = Result<Reply, Hint>>>(
+    async fn answer_sealed_request<F: Future<Output = Result<Reply, Option<Hint>>>>(
         &self,
         sealed: &SealedRequest,
         serve: impl FnOnce(Request, Arc<Channel>) -> F,
@@ -134,7 +136,7 @@ impl Node {
                 }
                 match serve(request, Arc::clone(&channel)).await {
                     Ok(reply) => reply,
-                    Err(hint) => return Some(ReplyBody::Hint(hint)),
+                    Err(hint) => return hint.map(ReplyBody::Hint),
                 }
             }
             Err(error) => self.build_reply(Err(error.into())),
@@ -203,7 +205,9 @@ pub(crate) async fn expire_channels(node: Arc<Node>) {
     let pacer = &mut Pacer::new(&*node.environment);
     loop {
         node.environment.sleep(CHANNEL_LIFETIME / 10).await;
-        let cutoff = node.environment.get_monotonic_time().saturating_sub(CHANNEL_LIFETIME);
+        let now = node.environment.get_monotonic_time();
+        node.write_halves.remove_expired(now);
+        let cutoff = now.saturating_sub(CHANNEL_LIFETIME);
         node.endpoint.channels.remove_older_than(cutoff, pacer).await;
     }
 }
@@ -222,7 +226,9 @@ impl Channel {
                 counter < max_count && self.is_first_attempt(start)
             }
             Request::Finish(_) | Request::Release { .. } => true,
-            Request::Confirm(_) | Request::Write(_) => counter < MAX_CONTINUATION_COUNT,
+            Request::Confirm(_) | Request::Write(_) | Request::WriteHalf(_) => {
+                counter < MAX_CONTINUATION_COUNT
+            }
             _ => false,
         }
     }

@@ -64,7 +64,8 @@ pub trait Ingress: Send + Sync + Sized + 'static {
             .flatten()
             .filter(|it| bytes.len() <= MAX_DATAGRAM_BYTES || bytes.len() == it.encode(0).len());
         // `cluster.json` never fits, so no client asks for it this way.
-        let Some(packet @ RequestPacket { body: RequestBody::Sealed(_), .. }) = packet else {
+        let Some(packet) = packet.filter(|it| !matches!(it.body, RequestBody::GetCluster(_)))
+        else {
             return self.record_packet(SourceClass::Unvalidated, PacketResult::Malformed);
         };
         let (admission, now) =
@@ -193,7 +194,7 @@ async fn serve_packet<I: Ingress>(
             let source_permit = match admission.admit_request(origin, &request, now) {
                 Ok(permit) => permit,
                 Err(_) if origin.class == SourceClass::Unvalidated => {
-                    return Err(Hint::Cookie(admission.issue_cookie(origin.address, now)));
+                    return Err(Some(Hint::Cookie(admission.issue_cookie(origin.address, now))));
                 }
                 Err(refusal) => {
                     let reply = node.build_reply(Err(refusal));
@@ -208,6 +209,7 @@ async fn serve_packet<I: Ingress>(
                 request = Request::Reserve(start.clone());
             }
         }
+        let request = node.join_write_halves(packet, request).await.ok_or(None)?;
         let is_authorization = match &request {
             Request::Finish(finish) => finish.expiry.is_some(),
             other => matches!(other, Request::Authorize(_)),

@@ -31,6 +31,7 @@ pub mod shares;
 mod stored_state;
 pub mod takeover;
 mod tickets;
+mod write_halves;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -41,6 +42,7 @@ use splitpass_protocol::cluster::{Cluster, OperatorKeys};
 use splitpass_protocol::message::{Refusal, Reply, Request, Response};
 pub use splitpass_protocol::store::StoreOrigin;
 use splitpass_protocol::store::{Store, StoreError};
+use splitpass_protocol::transport::MAX_WRITE_HALF_BYTES;
 use splitpass_protocol::{NodeId, OperatorIndex};
 
 pub use self::environment::{AuditError, Environment, MAX_PEER_MESSAGE_BYTES, NetworkError};
@@ -91,6 +93,7 @@ pub struct Node {
     registrar_keys: tickets::RegistrarKeys,
     leases: lease::Leases,
     endpoint: endpoint::State,
+    write_halves: write_halves::WriteHalves,
     login: login::State,
     paxos: paxos::State,
     shares: shares::State,
@@ -119,6 +122,7 @@ impl Node {
             records: records::State::load(&parameters)?,
             repair: repair::State::load(&parameters)?,
             is_backlogged: AtomicBool::new(false),
+            write_halves: Default::default(),
             shares: Default::default(),
             pending_resets: Default::default(),
             ticket_caps: Default::default(),
@@ -239,11 +243,17 @@ impl Node {
             }
             Request::Authorize(request) => Box::pin(paxos::authorize(self, request)).await,
             Request::Write(request) => Box::pin(paxos::submit(self, *request)).await,
+            Request::WriteHalf(_) => Err(Refusal::InvalidRequest(format!(
+                "the halves are no write, or one exceeds {MAX_WRITE_HALF_BYTES} bytes"
+            ))),
             Request::RevokeTickets { account, proof } => {
                 Box::pin(tickets::revocations::revoke_tickets(self, account, proof)).await
             }
             Request::GetCluster => {
                 Ok(Response::Cluster(Box::new(self.get_cluster().get_document().clone())))
+            }
+            Request::GetClusterUpdates(request) => {
+                Ok(Response::ClusterUpdates(self.get_cluster().build_updates_page(&request)))
             }
             Request::GetApplicationKey(audience) => Ok(Response::ApplicationKey(
                 self.get_cluster().get_settings().applications.get(&audience).copied(),

@@ -10,16 +10,17 @@ use splitpass_crypto::{
 };
 
 use crate::account::{WriteIntent, WriteValue};
-use crate::cluster::{AcceptedEpochs, ClusterDocument};
+use crate::cluster::{AcceptedEpochs, ClusterDocument, UpdatesPage, UpdatesRequest};
 use crate::encoding::{DecodeError, decode, encode, read_extension, write_extension};
 use crate::statement::{Authorization, Certified, OperatorSignature, SessionClaims, Statement};
 use crate::ticket::{TicketError, TicketProof};
 use crate::transport::PriorityToken;
+pub use crate::transport::WriteHalf;
 use crate::{AccountId, AttemptId, Epochs, HandshakeId, Nonce, OPERATOR_COUNT, Timestamp};
 
 /// The largest encoded [`Request`].
 pub const MAX_REQUEST_BYTES: usize = 4096;
-/// The largest encoded [`Reply`]. Only [`Response::Cluster`] exceeds 1 KiB.
+/// The largest encoded [`Reply`]. Only `cluster.json` and its updates exceed 1 KiB.
 pub const MAX_REPLY_BYTES: usize = 7 << 20;
 /// The longest audience of a session.
 pub const MAX_AUDIENCE_BYTES: usize = 255;
@@ -60,13 +61,13 @@ pub enum Request {
     /// As `Start`, but a new attempt gets only a reservation, which costs no guess budget. A node
     /// serves a start in this way if other operators are likely to refuse it.
     Reserve(StartRequest),
-    /// Answered by [`Response::ShareStatus`]. Release 0.2.0 refuses it as invalid.
+    /// Answered by [`Response::ShareStatus`].
     GetShareStatus,
     /// Asks for the key of this audience in `cluster.json`, which itself fits no datagram. Answered
-    /// by [`Response::ApplicationKey`]. Release 0.2.0 refuses it as invalid.
+    /// by [`Response::ApplicationKey`].
     GetApplicationKey(String),
     /// Removes the entries of attempts whose `KE3` may not have arrived. Answered by
-    /// [`Response::Done`], even for invalid proofs. Earlier releases refuse it as invalid.
+    /// [`Response::Done`], even for invalid proofs.
     ProveAttempts {
         /// The account.
         account: AccountId,
@@ -74,15 +75,20 @@ pub enum Request {
         proofs: Vec<PasswordProof>,
     },
     /// Voids a registrar's tickets for writes up to the issue time of this one. Answered by
-    /// [`Response::RevokeTickets`]. Releases before format version 6 refuse it as invalid.
+    /// [`Response::RevokeTickets`].
     RevokeTickets {
         /// The account.
         account: AccountId,
         /// A `reset` ticket, whose holder has signed [`crate::context::build_revocation_input`].
         proof: TicketProof,
     },
-    /// Answered by [`Response::SilentOperators`]. Releases before format version 6 refuse it as invalid.
+    /// Answered by [`Response::SilentOperators`].
     GetSilentOperators(AccountId),
+    /// Half of a [`Self::Write`], which itself fits no datagram. Release 0.4.1 refuses it as invalid.
+    WriteHalf(WriteHalf),
+    /// Asks for what the client's `cluster.json` lacks. Answered by
+    /// [`Response::ClusterUpdates`]. Release 0.4.1 refuses it as invalid.
+    GetClusterUpdates(UpdatesRequest),
 }
 
 /// A proof that an attempt has opened the envelope, which needs no handshake to verify.
@@ -273,6 +279,8 @@ pub enum Response {
     },
     /// For each operator, whether its nodes for the account have answered no heartbeat for 10 s.
     SilentOperators([bool; OPERATOR_COUNT]),
+    /// From [`crate::cluster::Cluster::build_updates_page`].
+    ClusterUpdates(Option<UpdatesPage>),
 }
 
 /// The answer to a [`StartRequest`].
@@ -437,7 +445,9 @@ impl Request {
             Self::Authorize(request) => Some(request.account),
             Self::Write(request) => Some(request.authorization.statement.instance.account),
             Self::CheckSession(certified) => Some(certified.statement.account),
-            Self::GetCluster
+            Self::WriteHalf(_)
+            | Self::GetCluster
+            | Self::GetClusterUpdates(_)
             | Self::GetStatus
             | Self::GetShareStatus
             | Self::GetApplicationKey(_) => None,

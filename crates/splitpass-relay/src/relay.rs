@@ -46,7 +46,7 @@ pub(crate) struct Relay {
     pub(crate) shutdown: Shutdown,
     pub(crate) metrics: Metrics,
     /// Follows `cluster.json`.
-    client: Client,
+    pub(crate) client: Client,
 }
 
 /// Serves until SIGTERM or SIGINT, and reloads the certificate on SIGHUP.

@@ -9,8 +9,8 @@ use http::{HeaderValue, Method, Request, Response, StatusCode, header};
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
 use hyper::body::{Body as _, Incoming};
 use splitpass_protocol::transport::{
-    Hint, MAX_RELAY_REQUEST_BYTES, RELAY_PATH, RelayRequest, RelayResponse, RequestBody,
-    RequestPacket,
+    Hint, MAX_RELAY_REQUEST_BYTES, RELAY_PATH, RelayRequest, RelayResponse, ReplyPacket,
+    RequestBody, RequestPacket,
 };
 use splitpass_server::service::{Monitored, identify_source};
 
@@ -82,6 +82,10 @@ async fn run_round(
         let waiter = round.create_waiter(index < awaited_count);
         if !is_admitted {
             waiter.add_reply(Reply::from_hint(packet.get_id(), Hint::RateLimited));
+        } else if let RequestBody::GetClusterUpdates(id, _) = packet.body
+            && let Some(body) = packet.body.answer_unsealed(&relay.client.get_cluster())
+        {
+            waiter.add_reply(Reply { packet: ReplyPacket { id, body }, permit: None });
         } else if let Some(link) = select_link(relay, &mut packet) {
             // A request for no reply only notifies, and the relay keeps nothing of it.
             let waiter = (reply_count > 0).then_some(waiter);

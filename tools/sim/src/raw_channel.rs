@@ -79,7 +79,9 @@ impl RawChannel {
                     .map_err(Failure::Refusal)
             }
             ReplyBody::Hint(hint) => Err(Failure::Hint(hint)),
-            ReplyBody::Cluster(_) => panic!("a sealed request got an unsealed cluster"),
+            ReplyBody::Cluster(_) | ReplyBody::ClusterUpdates(_) => {
+                panic!("a sealed request got an unsealed cluster")
+            }
         }
     }
 }

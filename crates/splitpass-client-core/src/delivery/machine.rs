@@ -309,7 +309,7 @@ impl Delivery {
                 schedule.state = State::Stopped;
                 Some(Output::Document(id, bytes))
             }
-            ReplyBody::Cluster(_) => None,
+            ReplyBody::Cluster(_) | ReplyBody::ClusterUpdates(_) => None,
             ReplyBody::Hint(hint @ Hint::Cookie(cookie)) if carrier == Datagram => {
                 self.route.cookies.retain(|it| it.0 != node);
                 self.route.cookies.push((node, cookie));

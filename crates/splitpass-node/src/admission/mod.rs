@@ -210,7 +210,9 @@ impl<T> Admission<T> {
             return Err(Rejection { result: PacketResult::Stale, hint: None });
         }
         match (&packet.body, &self.limits) {
-            (RequestBody::GetCluster(_), _) => self.admit_unsealed_request(origin, time)?,
+            (RequestBody::GetCluster(_) | RequestBody::GetClusterUpdates(..), _) => {
+                self.admit_unsealed_request(origin, time)?
+            }
             (_, Some(limits)) if !limits.admit_sealed_packet(origin, has_channel, time) => {
                 return Err(self.reject_source(limits, origin, arrival.datagram_age, time));
             }
@@ -228,7 +230,7 @@ impl<T> Admission<T> {
         let channel = u64::from_le_bytes(id.channel);
         let [kind, tag] = match &packet.body {
             RequestBody::Sealed(sealed) => [0, sealed.shedding_tag.into()],
-            RequestBody::GetCluster(_) => [1, channel],
+            RequestBody::GetCluster(_) | RequestBody::GetClusterUpdates(..) => [1, channel],
         };
         let request = [tag, channel, id.counter.into(), class as u64];
         let request_hash = self.rank_hasher.hash(request.map(u64::to_le_bytes).as_flattened());

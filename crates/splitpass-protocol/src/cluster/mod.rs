@@ -19,6 +19,7 @@ mod settings;
 mod shard_map;
 #[cfg(test)]
 mod tests;
+mod updates;
 
 use splitpass_crypto::{Digest, VerifyJob, VerifyingKey, verify_batch};
 
@@ -38,6 +39,7 @@ pub use self::keys::{EnumerationContribution, EpochKeys, OperatorKeys, combine_c
 pub use self::registrars::{Permission, RegistrarLimits, TicketSettings};
 pub use self::settings::{Settings, SignUp};
 pub use self::shard_map::{ShardMap, ShardRange};
+pub use self::updates::{ChainLengths, MAX_UPDATES_PAGE_COUNT, UpdatesPage, UpdatesRequest};
 use crate::statement::{Certified, OperatorSignature, Signable};
 use crate::{AccountId, ClusterId, NodeId, OPERATOR_COUNT, OperatorIndex, Partition};
 

@@ -8,6 +8,7 @@ pub mod link;
 mod packet;
 mod priority;
 mod relay;
+mod write_half;
 
 pub use self::channel::{ClientChannel, NodeChannel, build_channel_info};
 pub use self::packet::{
@@ -22,3 +23,4 @@ pub use self::priority::{
 pub use self::relay::{
     MAX_RELAY_PACKET_COUNT, MAX_RELAY_REQUEST_BYTES, RELAY_PATH, RelayRequest, RelayResponse,
 };
+pub use self::write_half::{MAX_WRITE_HALF_BYTES, WriteHalf};

@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_crypto::{EncapsulatedKey, define_byte_array};
 
 use super::PriorityProof;
-use crate::encoding::DecodeError;
+use crate::cluster::{Cluster, UpdatesPage, UpdatesRequest};
+use crate::encoding::{DecodeError, encode};
 use crate::message::MAX_REQUEST_BYTES;
 use crate::{NodeId, OperatorIndex};
 
@@ -53,6 +54,9 @@ pub enum RequestBody {
     /// For a client that knows none of the operator's transport keys. Answered by
     /// [`ReplyBody::Cluster`].
     GetCluster(RequestId),
+    /// As `GetCluster`, in pages that fit a datagram. Answered by [`ReplyBody::ClusterUpdates`].
+    /// Release 0.4.1 drops the datagram, relay request or batch that holds it.
+    GetClusterUpdates(RequestId, UpdatesRequest),
 }
 
 /// An encrypted [`crate::message::Request`]. Changing any field makes it fail to open.
@@ -100,6 +104,8 @@ pub enum ReplyBody {
     Hint(Hint),
     /// An encoded [`crate::cluster::ClusterDocument`], which anyone may have written.
     Cluster(Vec<u8>),
+    /// From [`Cluster::build_updates_page`]. Anyone may have written it.
+    ClusterUpdates(Option<UpdatesPage>),
 }
 
 /// Why a packet has no sealed reply. Anyone on the path can forge a hint, so it may change a
@@ -131,7 +137,7 @@ impl RequestPacket {
     pub fn get_id(&self) -> RequestId {
         match &self.body {
             RequestBody::Sealed(sealed) => sealed.get_id(),
-            RequestBody::GetCluster(id) => *id,
+            RequestBody::GetCluster(id) | RequestBody::GetClusterUpdates(id, _) => *id,
         }
     }
 
@@ -155,6 +161,19 @@ impl RequestPacket {
             )));
         }
         decode_packet(bytes)
+    }
+}
+
+impl RequestBody {
+    /// Returns the reply to an unsealed request from `cluster`, or `None` for a sealed one.
+    pub fn answer_unsealed(&self, cluster: &Cluster) -> Option<ReplyBody> {
+        match self {
+            Self::Sealed(_) => None,
+            Self::GetCluster(_) => Some(ReplyBody::Cluster(encode(cluster.get_document()))),
+            Self::GetClusterUpdates(_, request) => {
+                Some(ReplyBody::ClusterUpdates(cluster.build_updates_page(request)))
+            }
+        }
     }
 }
 
@@ -228,6 +247,8 @@ mod tests {
     fn packet_fixtures_are_unchanged() {
         splitpass_fixtures::check_encoding::<RequestPacket>("version-2/request-packet");
         splitpass_fixtures::check_encoding::<ReplyPacket>("version-2/reply-packet");
+        splitpass_fixtures::check_encoding::<RequestPacket>("version-7/request-packet");
+        splitpass_fixtures::check_encoding::<ReplyPacket>("version-7/reply-packet");
     }
 
     #[test]

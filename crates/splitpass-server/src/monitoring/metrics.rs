@@ -139,9 +139,11 @@ impl From<&Request> for RequestKind {
             Request::Release { .. } => Self::Release,
             Request::Confirm(_) | Request::ProveAttempts { .. } => Self::Confirm,
             Request::Authorize(_) | Request::RevokeTickets { .. } => Self::Authorize,
-            Request::Write(_) => Self::Write,
+            Request::Write(_) | Request::WriteHalf(_) => Self::Write,
             Request::CheckSession(_) => Self::CheckSession,
-            Request::GetCluster | Request::GetApplicationKey(_) => Self::GetCluster,
+            Request::GetCluster | Request::GetClusterUpdates(_) | Request::GetApplicationKey(_) => {
+                Self::GetCluster
+            }
             Request::GetStatus | Request::GetShareStatus | Request::GetSilentOperators(_) => {
                 Self::GetStatus
             }

@@ -1,8 +1,10 @@
 //! Sizes, cookies, duplicates and old datagrams.
 
 use splitpass_node::admission::REQUEST_LIFETIME;
-use splitpass_protocol::transport::{RequestBody, RequestId};
-use splitpass_protocol::{AccountId, AttemptId};
+use splitpass_protocol::cluster::{NodeAddress, OperatorChange, UpdatesRequest};
+use splitpass_protocol::transport::link::REPLY_CAPACITY_BYTES;
+use splitpass_protocol::transport::{ReplyBody, RequestBody, RequestId};
+use splitpass_protocol::{AccountId, AttemptId, NodeId};
 
 use super::*;
 
@@ -86,4 +88,38 @@ fn a_resumed_node_drops_old_starts_and_serves_the_logins_in_progress() {
     assert_eq!(channel.open_reply(&reply), Ok(Response::Done));
     send_after(REQUEST_LIFETIME, seal_start()).unwrap();
     assert_eq!(fixture.count_evaluations(), 1);
+}
+
+#[test]
+fn missing_cluster_updates_travel_by_datagram_without_amplification() {
+    let fixture = Fixture::without_limits();
+    let (old_cluster, operator) = (fixture.simulation.get_cluster(), get_operator(2));
+    let nodes = (7..40).map(|id| NodeAddress::build_placeholder(operator, NodeId(id))).collect();
+    let keys = fixture.simulation.get_keys(operator);
+    let cluster = old_cluster.change_own_entry(&keys, OperatorChange::PutNodes(nodes)).unwrap();
+    fixture.ingresses[0].node.update_cluster(cluster.get_document()).unwrap();
+
+    let (lengths, mut channel) =
+        (old_cluster.get_document().get_chain_lengths(), fixture.open_channel(1));
+    let fetch_page = |page_index| {
+        let request = UpdatesRequest { lengths, page_index };
+        let sealed = channel.seal(&Request::GetClusterUpdates(request));
+        let body = RequestBody::GetClusterUpdates(sealed.get_id(), request);
+        let unsealed = RequestPacket { body, ..sealed.clone() };
+        for bytes in [sealed.encode(0), unsealed.encode(0)] {
+            assert!(fixture.exchange_bytes(&bytes, SOURCE).unwrap().len() <= bytes.len());
+        }
+        let [sealed_reply, unsealed_reply] = [sealed, unsealed]
+            .map(|it| fixture.exchange_bytes(&it.encode(MAX_DATAGRAM_BYTES), SOURCE).unwrap());
+        assert!(sealed_reply.len() <= REPLY_CAPACITY_BYTES);
+        let Ok(Response::ClusterUpdates(page)) = channel.open_reply(&sealed_reply) else {
+            panic!("expected page {page_index}")
+        };
+        let unsealed_body = ReplyPacket::decode(&unsealed_reply).unwrap().body;
+        assert_eq!(unsealed_body, ReplyBody::ClusterUpdates(page.clone()));
+        page.unwrap()
+    };
+    let pages: Vec<_> = (0..4).map(fetch_page).collect();
+    assert!(pages[0].page_count > 1);
+    assert_eq!(old_cluster.apply_updates(&pages).as_ref(), Some(cluster.get_document()));
 }

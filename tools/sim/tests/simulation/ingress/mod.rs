@@ -6,6 +6,7 @@ mod datagrams;
 mod limits;
 mod priority;
 mod scenarios;
+mod write_halves;
 
 use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;

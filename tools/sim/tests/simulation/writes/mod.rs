@@ -3,7 +3,7 @@
 mod acceptor;
 mod consensus;
 mod earlier_clients;
-mod fixture;
+pub mod fixture;
 mod keys;
 mod known_issues;
 mod lifecycle;

@@ -304,7 +304,7 @@ fn unsealed_document_that_does_not_chain_changes_no_key() {
     fixture.measure_login(&fixture.client);
     let key_epochs = capture.list_transmissions().into_iter().map(|it| match it.packet.body {
         RequestBody::Sealed(sealed) => Some(sealed.key_epoch),
-        RequestBody::GetCluster(_) => None,
+        _ => None,
     });
     assert_eq!(key_epochs.unique().collect_vec(), [Some(0), None]);
 }
