@@ -32,3 +32,16 @@ pub struct RelayConfig {
     /// The diagnostic log on standard error.
     pub log: LogConfig,
 }
+
+/// The parameters of [`crate::Relay::start`].
+#[derive(Clone, Debug)]
+pub struct RelayOptions {
+    /// As [`RelayConfig::cluster`].
+    pub cluster: Cluster,
+    /// As [`RelayConfig::relay_key`].
+    pub relay_key: Option<SealingKey>,
+    /// As [`RelayConfig::operations_per_second`].
+    pub operations_per_second: Option<NonZeroU32>,
+    /// The threads that serve requests. The relay starts one of its own for every four.
+    pub worker_count: usize,
+}

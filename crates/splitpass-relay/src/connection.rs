@@ -2,11 +2,12 @@
 
 use std::convert::Infallible;
 use std::net::IpAddr;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use http::{Request, Response, StatusCode};
+use hyper::body::Incoming;
 use hyper::server::conn::{http1, http2};
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
@@ -22,18 +23,21 @@ use splitpass_server::{PublicCertificateConfig, ServerError};
 use tokio::io::{AsyncRead, AsyncReadExt as _, AsyncWrite, AsyncWriteExt as _};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::unconstrained;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 use tokio_rustls::TlsAcceptor;
 
-use crate::relay::Relay;
-use crate::request::serve_request;
+use crate::ResponseBody;
+use crate::server::Server;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-/// A connection closes this long after its last request began. It exceeds the 60 s for which common
+/// A connection closes this long after its last request. It exceeds the 60 s for which common
 /// proxies keep an idle connection, so that they close first.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
+/// A connection that has been idle for this long gives way to a new one, once few permits are left.
+/// Browsers keep theirs after a login.
+const MIN_IDLE_DURATION: Duration = Duration::from_secs(1);
 const MAX_HEADER_BYTES: u32 = 32 << 10;
-const MAX_STREAM_COUNT: u32 = 256;
+const MAX_STREAM_COUNT: u32 = 100;
 /// How long the relay reads on after its last response, so that no reset destroys that.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// What an HTTP/2 client can send before the relay reads it.
@@ -45,6 +49,16 @@ const HANDSHAKE_COST: usize = 64;
 pub(crate) const LISTEN_BACKLOG: i32 = 512;
 /// A backlog that lasts longer is an overload.
 const BURST_DURATION: Duration = Duration::from_millis(250);
+
+/// The requests of one connection.
+struct Activity {
+    in_progress_count: usize,
+    /// When the last one ended.
+    last_time: Instant,
+}
+
+/// A request in progress.
+struct ActiveRequest(Arc<Mutex<Activity>>);
 
 pub(crate) fn load_tls_acceptor(
     files: &PublicCertificateConfig,
@@ -71,28 +85,28 @@ pub(crate) fn load_tls_acceptor(
 /// Each pass through the run queue begins a few handshakes, so logins in progress come first. In an
 /// overload the kernel's queue fills, and the kernel drops further SYN packets. Accepting and resetting
 /// those connections would take most of the worker: see `journal/relay-overload.md`.
-pub(crate) async fn serve_clients(relay: Arc<Relay>, listener: TcpListener) {
+pub(crate) async fn serve_clients(server: Arc<Server>, listener: TcpListener) {
     loop {
         let mut connection = Some(accept_connection(|| listener.accept()).await);
         let (overload_time, mut cost) = (Instant::now() + BURST_DURATION, 0);
         while let Some((stream, address)) = connection {
             let address = address.ip().to_canonical();
-            match admit_connection(&relay, address) {
+            match admit_connection(&server, address) {
                 Ok(permits) => {
                     cost += HANDSHAKE_COST;
-                    let relay = Arc::clone(&relay);
+                    let server = Arc::clone(&server);
                     tokio::spawn(async move {
-                        serve_connection(&relay, stream, address).await;
+                        serve_connection(&server, stream, address).await;
                         drop(permits);
                     });
                 }
                 Err(result) => {
                     cost += 1;
-                    relay.metrics.count_connection(result);
+                    server.metrics.count_connection(result);
                 }
             }
             if Instant::now() > overload_time {
-                relay.metrics.delayed_connections.inc();
+                server.metrics.delayed_connections.inc();
             }
             if cost >= MAX_PASS_COST {
                 cost = 0;
@@ -105,35 +119,43 @@ pub(crate) async fn serve_clients(relay: Arc<Relay>, listener: TcpListener) {
 
 /// The error is the label of the refusal's metric.
 fn admit_connection(
-    relay: &Relay,
+    server: &Server,
     address: IpAddr,
 ) -> Result<(ConnectionPermit, Option<SourcePermit>), &'static str> {
-    let limits = relay.source_limits.as_ref();
-    let limits = limits.filter(|_| !contains_address(&relay.trusted_proxies, address));
+    let limits = server.relay.source_limits.as_ref();
+    let limits = limits.filter(|_| !contains_address(&server.trusted_proxies, address));
     let source_permit =
         limits.map(|it| it.admit_connection(address).ok_or("rate_limited")).transpose()?;
-    Ok((relay.connections.try_acquire().ok_or("too_many")?, source_permit))
+    let max_count = server.connections.get_max_count();
+    if server.connections.get_open_count() >= max_count - max_count / 4 {
+        server.eviction.notify_one();
+    }
+    Ok((server.connections.try_acquire().ok_or("too_many")?, source_permit))
 }
 
-async fn serve_connection(relay: &Arc<Relay>, mut stream: TcpStream, address: IpAddr) {
-    let acceptor = relay.tls.read().clone();
+async fn serve_connection(server: &Arc<Server>, mut stream: TcpStream, address: IpAddr) {
+    let acceptor = server.tls.read().clone();
     let is_closed_by_client = match acceptor {
         None => {
             // The preface of HTTP/2 begins with "PRI", and no method that the relay serves with "PR".
             let mut start = [0; 2];
-            let Ok(Ok(_)) = timeout(IDLE_TIMEOUT, stream.peek(&mut start)).await else { return };
-            serve_http(relay, &mut stream, address, start == *b"PR").await
+            let activity = Activity::create();
+            let Some(Ok(_)) = run_until_idle(server, stream.peek(&mut start), &activity).await
+            else {
+                return;
+            };
+            serve_http(server, &mut stream, address, start == *b"PR").await
         }
         Some(acceptor) => match timeout(HANDSHAKE_TIMEOUT, acceptor.accept(&mut stream)).await {
             Ok(Ok(mut stream)) => {
                 let is_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
-                serve_http(relay, &mut stream, address, is_http2).await
+                serve_http(server, &mut stream, address, is_http2).await
             }
             Ok(Err(error)) => {
                 tracing::debug!(%address, %error, "TLS handshake failed");
-                return relay.metrics.count_connection("handshake_failed");
+                return server.metrics.count_connection("handshake_failed");
             }
-            Err(_) => return relay.metrics.count_connection("handshake_timeout"),
+            Err(_) => return server.metrics.count_connection("handshake_timeout"),
         },
     };
     if is_closed_by_client {
@@ -144,17 +166,22 @@ async fn serve_connection(relay: &Arc<Relay>, mut stream: TcpStream, address: Ip
 
 /// Returns whether the client closed the connection first, and so awaits no further byte.
 async fn serve_http(
-    relay: &Arc<Relay>,
+    server: &Arc<Server>,
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     address: IpAddr,
     is_http2: bool,
 ) -> bool {
-    relay.metrics.count_connection("established");
-    let deadline = Mutex::new(Instant::now() + IDLE_TIMEOUT);
+    server.metrics.count_connection("established");
+    let activity = Activity::create();
     let service = service_fn(|request| {
-        *deadline.lock() = Instant::now() + IDLE_TIMEOUT;
-        let relay = Arc::clone(relay);
-        async move { Ok::<_, Infallible>(serve_request(&relay, address, request).await) }
+        let (active_request, server) = (ActiveRequest::begin(&activity), Arc::clone(server));
+        async move {
+            let _active_request = active_request;
+            Ok::<_, Infallible>(match is_http2 {
+                true => serve_stream(&server, address, request).await,
+                false => server.serve_request(address, request).await,
+            })
+        }
     });
     let io = TokioIo::new(&mut *stream);
     if is_http2 {
@@ -164,14 +191,14 @@ async fn serve_http(
             .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
             .initial_stream_window_size(RECEIVE_WINDOW_BYTES)
             .serve_connection(io, service);
-        run_until_deadline(Box::pin(connection), &deadline).await;
+        run_until_idle(server, Box::pin(connection), &activity).await;
         return false;
     }
     let connection = http1::Builder::new()
         .max_buf_size(MAX_HEADER_BYTES as usize)
         .header_read_timeout(None)
         .serve_connection(io, service);
-    run_until_deadline(connection.without_shutdown(), &deadline).await;
+    let is_idle = run_until_idle(server, connection.without_shutdown(), &activity).await.is_none();
     if matches!(stream.read(&mut [0]).now_or_never(), Some(Ok(0) | Err(_))) {
         return true;
     }
@@ -179,21 +206,85 @@ async fn serve_http(
         stream.shutdown().await?;
         tokio::io::copy(stream, &mut tokio::io::sink()).await
     };
-    let _ = timeout(CLOSE_TIMEOUT, close).await;
+    let _ = timeout(if is_idle { Duration::ZERO } else { CLOSE_TIMEOUT }, close).await;
     false
 }
 
-async fn run_until_deadline(connection: impl Future, deadline: &Mutex<Instant>) {
-    let (mut connection, get_deadline) = (pin!(connection), || *deadline.lock());
-    while get_deadline() > Instant::now() {
-        tokio::select! {
-            biased;
-            _ = &mut connection => return,
-            () = sleep_until(get_deadline()) => {}
+/// A request of HTTP/2 occupies as much memory as a connection, so it counts as one. It leaves the last
+/// eighth of the limit to real connections.
+async fn serve_stream(
+    server: &Server,
+    address: IpAddr,
+    request: Request<Incoming>,
+) -> Response<ResponseBody> {
+    let max_count = server.connections.get_max_count();
+    let has_room = server.connections.get_open_count() < max_count - max_count / 8;
+    match has_room.then(|| server.connections.try_acquire()).flatten() {
+        Some(permit) => {
+            server.serve_request(address, request).await.map(|body| body.hold_permit(permit))
         }
+        None => {
+            server.eviction.notify_one();
+            let reason = format!("the relay is near its limit of {max_count} connections");
+            server.relay.refuse_request(StatusCode::SERVICE_UNAVAILABLE, reason)
+        }
+    }
+}
+
+/// Returns `None` after [`IDLE_TIMEOUT`] without a request, or if the idle connection is evicted.
+async fn run_until_idle<T>(
+    server: &Server,
+    connection: impl Future<Output = T>,
+    activity: &Mutex<Activity>,
+) -> Option<T> {
+    let wait_until_idle = async {
+        loop {
+            tokio::time::sleep(MIN_IDLE_DURATION).await;
+            let get_idle_time = || activity.lock().get_idle_time();
+            let Some(time) = get_idle_time().filter(|it| it.elapsed() >= MIN_IDLE_DURATION) else {
+                continue;
+            };
+            let eviction = timeout_at(time + IDLE_TIMEOUT, server.eviction.notified()).await;
+            if get_idle_time() == Some(time) {
+                return;
+            } else if eviction.is_ok() {
+                server.eviction.notify_one();
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        output = connection => Some(output),
+        () = wait_until_idle => None,
     }
 }
 
 fn reset_on_close(stream: &TcpStream) {
     let _ = SockRef::from(stream).set_linger(Some(Duration::ZERO));
+}
+
+impl Activity {
+    fn create() -> Arc<Mutex<Self>> {
+        Arc::new(Mutex::new(Self { in_progress_count: 0, last_time: Instant::now() }))
+    }
+
+    /// Returns since when no request has been in progress.
+    fn get_idle_time(&self) -> Option<Instant> {
+        (self.in_progress_count == 0).then_some(self.last_time)
+    }
+}
+
+impl ActiveRequest {
+    fn begin(activity: &Arc<Mutex<Activity>>) -> Self {
+        activity.lock().in_progress_count += 1;
+        Self(Arc::clone(activity))
+    }
+}
+
+impl Drop for ActiveRequest {
+    fn drop(&mut self) {
+        let mut activity = self.0.lock();
+        activity.in_progress_count -= 1;
+        activity.last_time = Instant::now();
+    }
 }

@@ -14,11 +14,16 @@ pub(crate) type Label<Value> = [(&'static str, Value); 1];
 type PacketLabels = (Label<u32>, Label<&'static str>);
 
 pub(crate) struct Metrics {
-    connections: Family<Label<&'static str>, Counter>,
     requests: Family<Label<&'static str>, Counter>,
     packets: Family<PacketLabels, Counter>,
-    pub(crate) delayed_connections: Counter,
     pub(crate) round_durations: Histogram,
+}
+
+/// Of a relay that has its own listener.
+#[derive(Default)]
+pub(crate) struct ServerMetrics {
+    connections: Family<Label<&'static str>, Counter>,
+    pub(crate) delayed_connections: Counter,
     pub(crate) has_reload_failed: Gauge,
 }
 
@@ -39,21 +44,14 @@ pub(crate) struct LinkCounters {
 impl Default for Metrics {
     fn default() -> Self {
         Self {
-            connections: Family::default(),
             requests: Family::default(),
             packets: Family::default(),
-            delayed_connections: Counter::default(),
             round_durations: Histogram::new(DURATION_BUCKETS_S),
-            has_reload_failed: Gauge::default(),
         }
     }
 }
 
 impl Metrics {
-    pub(crate) fn count_connection(&self, result: &'static str) {
-        self.connections.get_or_create(&[("result", result)]).inc();
-    }
-
     pub(crate) fn count_request(&self, result: &'static str) {
         self.requests.get_or_create(&[("result", result)]).inc();
     }
@@ -76,13 +74,22 @@ impl Metrics {
     }
 
     pub(crate) fn register(&self, registry: &mut Registry) {
-        registry.register("connections", "Client connections", self.connections.clone());
-        let help = "Client connections that waited in a lasting backlog";
-        registry.register("delayed_connections", help, self.delayed_connections.clone());
         registry.register("requests", "Client requests", self.requests.clone());
         registry.register("link_events", "Events on the links to nodes", self.packets.clone());
         let help = "Time from a request's body to its response";
         registry.register("round_duration_seconds", help, self.round_durations.clone());
+    }
+}
+
+impl ServerMetrics {
+    pub(crate) fn count_connection(&self, result: &'static str) {
+        self.connections.get_or_create(&[("result", result)]).inc();
+    }
+
+    pub(crate) fn register(&self, registry: &mut Registry) {
+        registry.register("connections", "Client connections", self.connections.clone());
+        let help = "Client connections that waited in a lasting backlog";
+        registry.register("delayed_connections", help, self.delayed_connections.clone());
         let help = "Whether the last reload of the certificate failed";
         registry.register("reload_failed", help, self.has_reload_failed.clone());
     }

@@ -1,160 +1,153 @@
-//! One HTTP request: its checks, its round and its response.
+//! One client request: its body, its round and its response.
 
+use std::error::Error;
 use std::net::IpAddr;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use http::{HeaderValue, Method, Request, Response, StatusCode, header};
-use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
-use hyper::body::{Body as _, Incoming};
+use http::{Response, StatusCode};
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use hyper::body::Body;
 use splitpass_protocol::transport::{
-    Hint, MAX_RELAY_REQUEST_BYTES, RELAY_PATH, RelayRequest, RelayResponse, ReplyPacket,
-    RequestBody, RequestPacket,
+    Hint, MAX_RELAY_REQUEST_BYTES, RelayRequest, ReplyBody, ReplyPacket, RequestBody, RequestPacket,
 };
-use splitpass_server::service::{Monitored, identify_source};
 
-use crate::link::Link;
 use crate::relay::Relay;
+use crate::response::ResponseBody;
 use crate::round::{Reply, Round};
-use crate::warnings::has_proxy_header;
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// A request that starts no round: the label of its metric, its status and the reason.
-struct Refusal(&'static str, StatusCode, String);
+/// An extension of the response to a source that is over its limit.
+#[derive(Clone, Copy)]
+pub(crate) struct RateLimited;
 
-/// A response's body, which holds the permits of its large replies until it is written.
-struct ResponseBody<Permits>(Vec<u8>, #[allow(dead_code, reason = "it is only held")] Permits);
-
-pub(crate) async fn serve_request(
-    relay: &Relay,
-    peer_address: IpAddr,
-    request: Request<Incoming>,
-) -> Response<Full<Bytes>> {
-    let (status, body) = match (request.method(), request.uri().path()) {
-        (&Method::GET, "/readyz") => {
-            let (status, text) = relay.describe_readiness();
-            (status, text.into())
+impl Relay {
+    /// Answers a `POST` of `body` by the client at `source`, within 9 s.
+    ///
+    /// The body's size and duration and the source's rate are limited. The caller bounds the number of
+    /// requests in progress.
+    pub async fn serve_body<B>(&self, source: IpAddr, body: B) -> Response<ResponseBody>
+    where
+        B: Body<Data = Bytes>,
+        B::Error: Into<Box<dyn Error + Send + Sync>>,
+    {
+        let request = match read_request(body).await {
+            Ok(request) => request,
+            Err((status, reason)) => return self.refuse_request(status, reason),
+        };
+        let limits = self.source_limits.as_ref();
+        if limits.is_none_or(|limits| limits.admit_packets(source, &request.packets)) {
+            return self.run_round(source, request).await.into_response(StatusCode::OK);
         }
-        // A client opens its connection ahead of a login with this request.
-        (&Method::OPTIONS, RELAY_PATH) => (StatusCode::NO_CONTENT, Bytes::new()),
-        _ => match run_round(relay, peer_address, request).await {
-            Ok(body) => (StatusCode::OK, body),
-            Err(Refusal(label, status, reason)) => {
-                relay.metrics.count_request(label);
-                (status, reason.into())
-            }
-        },
-    };
-    let mut response = Response::new(Full::new(body));
-    *response.status_mut() = status;
-    let headers = response.headers_mut();
-    // A request carries no cookie or other ambient authority, so any page may read its response.
-    headers.insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
-    headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/octet-stream"));
-    headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
-    if status == StatusCode::METHOD_NOT_ALLOWED {
-        headers.insert(header::ALLOW, HeaderValue::from_static("POST"));
+        self.metrics.count_request("rate_limited");
+        let hints =
+            request.packets.iter().map(|it| Reply::from_hint(it.get_id(), Hint::RateLimited));
+        let mut response =
+            ResponseBody::encode(hints.collect(), Vec::new()).into_response(StatusCode::OK);
+        response.extensions_mut().insert(RateLimited);
+        response
     }
-    response
-}
 
-async fn run_round(
-    relay: &Relay,
-    peer_address: IpAddr,
-    request: Request<Incoming>,
-) -> Result<Bytes, Refusal> {
-    let source = identify_source(&relay.trusted_proxies, peer_address, request.headers());
-    let has_proxy_header = has_proxy_header(request.headers());
-    let RelayRequest { reply_count, awaited_count, packets } = read_request(request).await?;
-    let (start_time, _in_flight) = (Instant::now(), relay.shutdown.track_request());
-    let awaited_count = packets.len().min(awaited_count.into());
-    let round = Round::new(awaited_count, reply_count.into());
-    let is_admitted =
-        relay.source_limits.as_ref().is_none_or(|it| it.admit_packets(source, &packets));
-    if source == peer_address {
-        relay.proxy_warning.observe_request(source, has_proxy_header, !is_admitted);
+    pub(crate) fn refuse_request(
+        &self,
+        status: StatusCode,
+        reason: String,
+    ) -> Response<ResponseBody> {
+        self.metrics.count_request(if status.is_server_error() { "too_many" } else { "invalid" });
+        ResponseBody::from(reason + "\n").into_response(status)
     }
-    let is_first_round = packets.iter().all(|packet| packet.get_id().counter == 0);
-    let mut longest_round_trip = Duration::ZERO;
-    for (index, mut packet) in packets.into_iter().enumerate() {
-        let waiter = round.create_waiter(index < awaited_count);
-        if !is_admitted {
-            waiter.add_reply(Reply::from_hint(packet.get_id(), Hint::RateLimited));
-        } else if let RequestBody::GetClusterUpdates(id, _) = packet.body
-            && let Some(body) = packet.body.answer_unsealed(&relay.client.get_cluster())
-        {
-            waiter.add_reply(Reply { packet: ReplyPacket { id, body }, permit: None });
-        } else if let Some(link) = select_link(relay, &mut packet) {
-            // A request for no reply only notifies, and the relay keeps nothing of it.
-            let waiter = (reply_count > 0).then_some(waiter);
-            let round_trip = relay.links.forward_packet(link, source, packet, waiter);
-            if index < awaited_count {
-                longest_round_trip = longest_round_trip.max(round_trip);
+
+    async fn run_round(&self, source: IpAddr, request: RelayRequest) -> ResponseBody {
+        let RelayRequest { reply_count, awaited_count, packets } = request;
+        let awaited_count = packets.len().min(awaited_count.into());
+        let (start_time, round) = (Instant::now(), Round::new(awaited_count, reply_count.into()));
+        let is_first_round = packets.iter().all(|packet| packet.get_id().counter == 0);
+        let (mut longest_round_trip, mut documents) = (Duration::ZERO, Vec::new());
+        for (index, mut packet) in packets.into_iter().enumerate() {
+            let (id, waiter) = (packet.get_id(), round.create_waiter(index < awaited_count));
+            if let Some(document) = self.prepare_unsealed_request(&mut packet) {
+                match packet.body {
+                    RequestBody::GetClusterUpdates(_, request) => {
+                        let page = self.cluster.get_cluster().build_updates_page(&request);
+                        let packet = ReplyPacket { id, body: ReplyBody::ClusterUpdates(page) };
+                        waiter.add_reply(Reply { packet, permit: None });
+                    }
+                    _ => {
+                        documents.push((id, document));
+                        waiter.add_external_answer();
+                    }
+                }
+            } else if let Some(link) = self.links.find_link(&packet) {
+                // A request for no reply only notifies, and the relay keeps nothing of it.
+                let waiter = (reply_count > 0).then_some(waiter);
+                let round_trip = self.links.forward_packet(link, source, packet, waiter);
+                if index < awaited_count {
+                    longest_round_trip = longest_round_trip.max(round_trip);
+                }
+            } else {
+                self.cluster.request_poll();
+                waiter.add_reply(Reply::from_hint(id, Hint::Unreachable));
             }
-        } else {
-            waiter.add_reply(Reply::from_hint(packet.get_id(), Hint::Unreachable));
         }
-    }
-    round.wait_for_replies(longest_round_trip, is_first_round).await;
-    let replies = round.take_replies();
+        round.wait_for_replies(longest_round_trip, is_first_round).await;
+        let replies = round.take_replies();
 
-    let answer_count = replies.iter().filter(|reply| !reply.is_hint()).count();
-    relay.metrics.count_request(match is_admitted {
-        true if answer_count >= reply_count.into() => "ok",
-        true => "incomplete",
-        false => "rate_limited",
-    });
-    relay.metrics.round_durations.observe(start_time.elapsed().as_secs_f64());
-    let (packets, permits): (_, Vec<_>) =
-        replies.into_iter().map(|reply| (reply.packet, reply.permit)).unzip();
-    Ok(Bytes::from_owner(ResponseBody(RelayResponse(packets).encode(), permits)))
+        let answer_count = documents.len() + replies.iter().filter(|it| !it.is_hint()).count();
+        let is_complete = answer_count >= reply_count.into();
+        self.metrics.count_request(if is_complete { "ok" } else { "incomplete" });
+        self.metrics.round_durations.observe(start_time.elapsed().as_secs_f64());
+        ResponseBody::encode(replies, documents)
+    }
+
+    /// Returns the encoded `cluster.json` if the relay's copy answers `packet`.
+    ///
+    /// Without a current copy, an unsealed request becomes one for a node's whole document. A node of
+    /// 0.4.1 would drop the batch around any other, and the client may know only removed nodes.
+    fn prepare_unsealed_request(&self, packet: &mut RequestPacket) -> Option<Bytes> {
+        if matches!(packet.body, RequestBody::Sealed(_)) {
+            return None;
+        }
+        self.cluster.request_poll();
+        self.cluster.get_encoded_document().or_else(|| {
+            packet.body = RequestBody::GetCluster(packet.get_id());
+            if self.links.find_link(packet).is_none() {
+                packet.node = self.links.find_working_link(packet.operator)?.node;
+            }
+            None
+        })
+    }
 }
 
-/// A client's `cluster.json` may list only removed nodes. No seal binds its request for the current
-/// one to such a node, so that goes to another node of the operator.
-fn select_link(relay: &Relay, packet: &mut RequestPacket) -> Option<Arc<Link>> {
-    relay.links.find_link(packet).or_else(|| {
-        relay.has_unknown_node.notify_one();
-        let is_unsealed = matches!(packet.body, RequestBody::GetCluster(_));
-        let link = is_unsealed.then(|| relay.links.find_working_link(packet.operator))??;
-        packet.node = link.node;
-        Some(link)
-    })
-}
-
-async fn read_request(request: Request<Incoming>) -> Result<RelayRequest, Refusal> {
-    let refuse = |status, reason| Refusal("invalid", status, reason);
-    if request.uri().path() != RELAY_PATH {
-        let reason = format!("this Splitpass relay serves POST {RELAY_PATH}\n");
-        return Err(refuse(StatusCode::NOT_FOUND, reason));
-    }
-    if request.method() != Method::POST {
-        return Err(refuse(StatusCode::METHOD_NOT_ALLOWED, "the method must be POST\n".into()));
-    }
+async fn read_request<B>(body: B) -> Result<RelayRequest, (StatusCode, String)>
+where
+    B: Body<Data = Bytes>,
+    B::Error: Into<Box<dyn Error + Send + Sync>>,
+{
     let refuse_length = || {
-        let reason = format!("the body exceeds {MAX_RELAY_REQUEST_BYTES} bytes\n");
-        refuse(StatusCode::PAYLOAD_TOO_LARGE, reason)
+        let reason = format!("the body exceeds {MAX_RELAY_REQUEST_BYTES} bytes");
+        Err((StatusCode::PAYLOAD_TOO_LARGE, reason))
     };
-    if request.body().size_hint().lower() > MAX_RELAY_REQUEST_BYTES as u64 {
-        return Err(refuse_length());
+    if body.size_hint().lower() > MAX_RELAY_REQUEST_BYTES as u64 {
+        return refuse_length();
     }
-    let body = Limited::new(request.into_body(), MAX_RELAY_REQUEST_BYTES).collect();
-    match tokio::time::timeout(BODY_TIMEOUT, body).await {
-        Ok(Ok(body)) => RelayRequest::decode(&body.to_bytes())
-            .map_err(|error| refuse(StatusCode::BAD_REQUEST, format!("{error}\n"))),
-        Ok(Err(error)) if error.is::<LengthLimitError>() => Err(refuse_length()),
-        Ok(Err(error)) => Err(refuse(StatusCode::BAD_REQUEST, format!("{error}\n"))),
-        Err(_) => {
-            let reason = format!("the body did not arrive within {BODY_TIMEOUT:?}\n");
-            Err(refuse(StatusCode::REQUEST_TIMEOUT, reason))
+    // Each frame is copied, because it may keep a far larger read buffer alive.
+    let read_body = async {
+        let (mut body, mut bytes) =
+            (std::pin::pin!(Limited::new(body, MAX_RELAY_REQUEST_BYTES)), Vec::new());
+        while let Some(frame) = body.frame().await {
+            bytes.extend_from_slice(&frame?.into_data().unwrap_or_default());
         }
-    }
-}
-
-impl<Permits> AsRef<[u8]> for ResponseBody<Permits> {
-    fn as_ref(&self) -> &[u8] {
-        &self.0
+        Ok::<_, Box<dyn Error + Send + Sync>>(bytes)
+    };
+    match tokio::time::timeout(BODY_TIMEOUT, read_body).await {
+        Ok(Ok(bytes)) => RelayRequest::decode(&bytes)
+            .map_err(|error| (StatusCode::BAD_REQUEST, error.to_string())),
+        Ok(Err(error)) if error.is::<LengthLimitError>() => refuse_length(),
+        Ok(Err(error)) => Err((StatusCode::BAD_REQUEST, error.to_string())),
+        Err(_) => {
+            let reason = format!("the body did not arrive within {BODY_TIMEOUT:?}");
+            Err((StatusCode::REQUEST_TIMEOUT, reason))
+        }
     }
 }

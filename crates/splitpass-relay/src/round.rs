@@ -26,6 +26,7 @@ pub(crate) struct Round {
 pub(crate) struct Waiter {
     round: Weak<Round>,
     is_awaited: bool,
+    seems_lost: bool,
 }
 
 /// A reply, with the permit that bounds the number of large ones in memory.
@@ -41,6 +42,10 @@ struct State {
     missing_answer_count: usize,
     /// The awaited packets without a reply.
     outstanding_count: usize,
+    /// Those of them that seem lost.
+    lost_count: usize,
+    /// Whether the round has its answers, and only waits for replies that are due.
+    has_quorum: bool,
     /// Whether every awaited reply has taken longer than [`compute_reply_timeout`].
     is_overdue: bool,
 }
@@ -68,13 +73,15 @@ impl Round {
             replies: Some(Vec::with_capacity(awaited_count)),
             missing_answer_count: answer_count.min(awaited_count),
             outstanding_count: awaited_count,
+            lost_count: 0,
+            has_quorum: false,
             is_overdue: false,
         };
         Arc::new(Self { state: Mutex::new(state), completion: Notify::new() })
     }
 
     pub(crate) fn create_waiter(self: &Arc<Self>, is_awaited: bool) -> Waiter {
-        Waiter { round: Arc::downgrade(self), is_awaited }
+        Waiter { round: Arc::downgrade(self), is_awaited, seems_lost: false }
     }
 
     /// Returns when it is time for the response. `round_trip` is the longest of the awaited packets.
@@ -109,29 +116,51 @@ impl Round {
     fn await_all(&self) {
         let mut state = self.state.lock();
         (state.missing_answer_count, state.is_overdue) = (state.outstanding_count, false);
+        state.has_quorum = true;
     }
 }
 
 impl Waiter {
-    pub(crate) fn is_waiting(&self) -> bool {
-        self.round.strong_count() > 0
+    pub(crate) fn is_awaited(&self) -> bool {
+        self.is_awaited
     }
 
-    /// Returns whether `reply` is in time for the response. It is called at most once.
-    pub(crate) fn add_reply(&self, reply: Reply) -> bool {
+    /// Records that the packet seems lost. Returns whether the other packets cannot complete the round.
+    pub(crate) fn report_loss(&mut self) -> bool {
+        let Some(round) = self.round.upgrade().filter(|_| self.is_awaited) else { return false };
+        let mut state = round.state.lock();
+        state.lost_count += usize::from(!std::mem::replace(&mut self.seems_lost, true));
+        !state.has_quorum && state.outstanding_count < state.missing_answer_count + state.lost_count
+    }
+
+    /// Counts an answer that the caller adds to the response itself.
+    pub(crate) fn add_external_answer(self) {
+        if let Some(round) = self.round.upgrade() {
+            self.count_reply(&mut round.state.lock(), true);
+        }
+    }
+
+    /// Returns whether `reply` is in time for the response.
+    pub(crate) fn add_reply(self, reply: Reply) -> bool {
         let Some(round) = self.round.upgrade() else { return false };
         let state = &mut *round.state.lock();
         let Some(replies) = &mut state.replies else { return false };
-        if self.is_awaited {
-            state.outstanding_count -= 1;
-            state.missing_answer_count =
-                state.missing_answer_count.saturating_sub((!reply.is_hint()).into());
-        }
+        let is_answer = !reply.is_hint();
         replies.push(reply);
+        self.count_reply(state, is_answer);
         if state.is_complete() {
             round.completion.notify_one();
         }
         true
+    }
+
+    fn count_reply(&self, state: &mut State, is_answer: bool) {
+        if self.is_awaited {
+            state.outstanding_count -= 1;
+            state.lost_count -= usize::from(self.seems_lost);
+            state.missing_answer_count =
+                state.missing_answer_count.saturating_sub(is_answer.into());
+        }
     }
 }
 

@@ -11,7 +11,6 @@ use std::time::{Duration, SystemTime};
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use splitpass_node::Ingress;
-use splitpass_protocol::transport::MAX_DATAGRAM_BYTES;
 use splitpass_protocol::transport::link::LINK_VERSION;
 use tokio::runtime::Handle;
 
@@ -131,7 +130,7 @@ fn receive_datagrams(
 
 fn submit_datagram(server: &Arc<Server>, bytes: &[u8], path: ReturnPath, age: Duration) {
     let (address, send) = (path.remote_address.ip(), move |reply: Vec<u8>| path.send(&reply));
-    if bytes.first() == Some(&LINK_VERSION) && bytes.len() <= MAX_DATAGRAM_BYTES {
+    if bytes.first() == Some(&LINK_VERSION) {
         server.serve_link_message(bytes, address, LinkCarrier::Datagram { age }, send);
     } else {
         server.submit_datagram(bytes, address.to_canonical(), age, send);

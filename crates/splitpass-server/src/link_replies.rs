@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use splitpass_protocol::transport::ReplyPacket;
 use splitpass_protocol::transport::link::{
-    LinkReply, LinkReplyBody, REPLY_CAPACITY_BYTES, group_packets, measure_packet,
+    DatagramSize, LinkReply, LinkReplyBody, group_packets, measure_packet,
 };
 use tokio::task::AbortHandle;
 
@@ -41,6 +41,7 @@ struct State {
 /// Where the replies to one message go. All paths with the same `link` lead to the same relay.
 pub(crate) struct ReturnPath<Sender: ?Sized = dyn FnMut(Vec<u8>) + Send> {
     link: LinkKey,
+    size: DatagramSize,
     send: Mutex<Sender>,
 }
 
@@ -48,9 +49,10 @@ impl ReturnPath {
     pub(crate) fn new(
         address: IpAddr,
         link_id: u64,
+        size: DatagramSize,
         send: impl FnMut(Vec<u8>) + Send + 'static,
     ) -> Arc<Self> {
-        Arc::new(ReturnPath { link: (address, link_id), send: Mutex::new(send) })
+        Arc::new(ReturnPath { link: (address, link_id), size, send: Mutex::new(send) })
     }
 
     pub(crate) fn send_reply(&self, body: LinkReplyBody) {
@@ -92,12 +94,13 @@ impl ReplyBuffer {
     fn flush_replies(&self) {
         let State { mut replies, timer } = std::mem::take(&mut *self.state.lock());
         timer.inspect(AbortHandle::abort);
-        // A datagram holds the replies to a finish and to a start, but not those to two finishes.
+        // A minimal datagram holds the replies to a finish and to a start, but not those to two finishes.
         replies.sort_by_cached_key(|(_, reply)| Reverse(measure_packet(reply)));
         let (paths, replies): (Vec<_>, Vec<_>) = replies.into_iter().unzip();
         // Each datagram takes another reply's path, so a burst spreads over the relay's ports.
         let mut index = 0;
-        for group in group_packets(replies, REPLY_CAPACITY_BYTES) {
+        let size = paths.iter().map(|path| path.size).min().unwrap_or(DatagramSize::Minimal);
+        for group in group_packets(replies, size.count_reply_bytes()) {
             let path = &paths[index];
             index += group.len();
             path.send_reply(LinkReplyBody::Packets(group));
@@ -127,6 +130,7 @@ mod tests {
     struct Links {
         buffers: Arc<ReplyBuffers>,
         datagrams: Arc<Mutex<Vec<Datagram>>>,
+        size: Option<DatagramSize>,
     }
 
     /// The milliseconds since its request, the relay's host and `link_id`, and the number of replies.
@@ -136,7 +140,8 @@ mod tests {
         /// Returns the function that answers the request with a reply of the given length.
         fn begin_request(&self, host: u8, link_id: u64) -> impl FnOnce(usize) {
             let (datagrams, start_time) = (Arc::clone(&self.datagrams), Instant::now());
-            let path = ReturnPath::new([192, 0, 2, host].into(), link_id, move |bytes| {
+            let size = self.size.unwrap_or(DatagramSize::Minimal);
+            let path = ReturnPath::new([192, 0, 2, host].into(), link_id, size, move |bytes| {
                 let LinkReply { link_id, body } = LinkReply::decode(&bytes).unwrap();
                 let LinkReplyBody::Packets(packets) = body else { panic!("{body:?}") };
                 let time_ms = start_time.elapsed().as_millis();
@@ -172,6 +177,18 @@ mod tests {
             sleep(2 * FLUSH_TIMEOUT).await;
         }
         assert_eq!(*links.datagrams.lock(), [(FLUSH_TIMEOUT.as_millis(), 1, 1, 1); 2]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn replies_fill_the_datagram_size_of_their_batch() {
+        for (size, expected_count) in
+            [(DatagramSize::Minimal, 12), (DatagramSize::Ethernet, 6), (DatagramSize::Jumbo, 1)]
+        {
+            let links = Links { size: Some(size), ..Links::default() };
+            let requests = [(); 12].map(|()| links.begin_request(1, 1));
+            requests.into_iter().for_each(|answer_request| answer_request(618));
+            assert_eq!(links.datagrams.lock().len(), expected_count);
+        }
     }
 
     #[tokio::test(start_paused = true)]

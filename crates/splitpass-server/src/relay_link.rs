@@ -17,8 +17,9 @@ use splitpass_node::Ingress;
 use splitpass_node::admission::{Level, Origin, Rank, RateTable, SourceClass, require_nonzero};
 use splitpass_protocol::ClusterId;
 use splitpass_protocol::transport::link::{
-    ForwardedPacket, LinkCookie, LinkReplyBody, LinkRequest, LinkRequestBody, PROBE_BYTES,
-    REPLY_CAPACITY_BYTES, Welcome, build_link_key_context, measure_packet,
+    DatagramSize, ForwardedPacket, LinkCookie, LinkReply, LinkReplyBody, LinkRequest,
+    LinkRequestBody, PROBE_BYTES, REPLY_CAPACITY_BYTES, Welcome, build_link_key_context,
+    measure_packet,
 };
 use splitpass_protocol::transport::{Hint, ReplyBody, ReplyPacket};
 use subtle::ConstantTimeEq;
@@ -59,7 +60,12 @@ struct ListedRelay {
 /// What a valid message asks for.
 enum Accepted<'a> {
     Probe(Welcome),
-    Batch { relay: Option<&'a ListedRelay>, packets: Vec<ForwardedPacket>, max_reply_bytes: usize },
+    Batch {
+        relay: Option<&'a ListedRelay>,
+        packets: Vec<ForwardedPacket>,
+        max_reply_bytes: usize,
+        size: DatagramSize,
+    },
 }
 
 impl Server {
@@ -69,7 +75,7 @@ impl Server {
         message: &[u8],
         address: IpAddr,
         carrier: LinkCarrier,
-        send: impl FnMut(Vec<u8>) + Send + 'static,
+        mut send: impl FnMut(Vec<u8>) + Send + 'static,
     ) {
         let now = self.relay_links.start_time.elapsed();
         let Some((link_id, accepted)) =
@@ -77,14 +83,13 @@ impl Server {
         else {
             return self.metrics.count_link_message("refused");
         };
-        let path = ReturnPath::new(address, link_id, send);
-        let (relay, packets, max_reply_bytes) = match accepted {
+        let (relay, packets, max_reply_bytes, path) = match accepted {
             Accepted::Probe(welcome) => {
                 self.metrics.count_link_message("probe");
-                return path.send_reply(LinkReplyBody::Welcome(welcome));
+                return send(encode_welcome(link_id, welcome, message.len()));
             }
-            Accepted::Batch { relay, packets, max_reply_bytes } => {
-                (relay, packets, max_reply_bytes)
+            Accepted::Batch { relay, packets, max_reply_bytes, size } => {
+                (relay, packets, max_reply_bytes, ReturnPath::new(address, link_id, size, send))
             }
         };
         self.metrics.count_link_message(if relay.is_some() { "listed" } else { "unlisted" });
@@ -121,6 +126,16 @@ impl Server {
             self.submit_packet(packet, origin, age, admit_relay, respond);
         }
     }
+}
+
+/// Pads the welcome to the size that a probe of `probe_length` bytes tests.
+fn encode_welcome(link_id: u64, welcome: Welcome, probe_length: usize) -> Vec<u8> {
+    let mut bytes = LinkReply { link_id, body: LinkReplyBody::Welcome(welcome) }.encode();
+    let size = DatagramSize::from_length(probe_length);
+    if size > DatagramSize::Minimal {
+        bytes.resize(size.count_bytes(), 0);
+    }
+    bytes
 }
 
 impl RelayLinks {
@@ -163,36 +178,36 @@ impl RelayLinks {
         let LinkRequest { link_id, relay_key, body } = LinkRequest::decode(message).ok()?;
         let (relay, now_s) =
             (relay_key.and_then(|key| self.listed_relays.get(&key)), now.as_secs() as u32);
-        let accepted = match body {
+        let (cookie, packets, accepts_large_replies, size) = match body {
             LinkRequestBody::Probe(_) if message.len() < PROBE_BYTES => return None,
-            LinkRequestBody::Probe(probe) => Accepted::Probe(Welcome {
-                probe,
-                cookie: self.compute_cookie(address, now_s),
-                sealed_key: relay.map(|relay| relay.sealed_key),
-            }),
-            LinkRequestBody::Batch { cookie, accepts_large_replies, packets } => {
-                let is_valid = match carrier {
-                    LinkCarrier::Datagram { .. } => self
-                        .compute_cookie(address, cookie.issue_time_s)
-                        .mac
-                        .ct_eq(&cookie.mac)
-                        .into(),
-                    // TCP has proved the address, which behind a proxy is not that of the datagrams.
-                    LinkCarrier::Https => packets.len() == 1,
-                };
-                let is_fresh = now_s.checked_sub(cookie.issue_time_s)? <= COOKIE_LIFETIME_S;
-                if !is_valid
-                    || !is_fresh
-                    || relay_key.is_some() && !LinkRequest::verify_mac(message, &relay?.link_key)
-                {
-                    return None;
-                }
-                let is_unbounded = accepts_large_replies && carrier == LinkCarrier::Https;
-                let max_reply_bytes = if is_unbounded { usize::MAX } else { REPLY_CAPACITY_BYTES };
-                Accepted::Batch { relay, packets, max_reply_bytes }
+            LinkRequestBody::Probe(probe) => {
+                let (cookie, sealed_key) =
+                    (self.compute_cookie(address, now_s), relay.map(|relay| relay.sealed_key));
+                return Some((link_id, Accepted::Probe(Welcome { probe, cookie, sealed_key })));
             }
+            LinkRequestBody::Batch { cookie, accepts_large_replies, packets } => {
+                (cookie, packets, accepts_large_replies, DatagramSize::Minimal)
+            }
+            LinkRequestBody::LargeBatch { cookie, size, packets } => (cookie, packets, false, size),
         };
-        Some((link_id, accepted))
+        let is_valid = match carrier {
+            LinkCarrier::Datagram { .. } => {
+                let expected_cookie = self.compute_cookie(address, cookie.issue_time_s);
+                message.len() <= size.count_bytes() && expected_cookie.mac.ct_eq(&cookie.mac).into()
+            }
+            // TCP has proved the address, which behind a proxy is not that of the datagrams.
+            LinkCarrier::Https => packets.len() == 1,
+        };
+        let is_fresh = now_s.checked_sub(cookie.issue_time_s)? <= COOKIE_LIFETIME_S;
+        if !is_valid
+            || !is_fresh
+            || relay_key.is_some() && !LinkRequest::verify_mac(message, &relay?.link_key)
+        {
+            return None;
+        }
+        let is_unbounded = accepts_large_replies && carrier == LinkCarrier::Https;
+        let max_reply_bytes = if is_unbounded { usize::MAX } else { REPLY_CAPACITY_BYTES };
+        Some((link_id, Accepted::Batch { relay, packets, max_reply_bytes, size }))
     }
 
     fn compute_cookie(&self, address: IpAddr, issue_time_s: u32) -> LinkCookie {
@@ -264,6 +279,16 @@ mod tests {
         assert!(accept(public_key, None).is_none());
         assert!(accept(public_key, Some(&other_key)).is_none());
         assert!(accept(PublicSealingKey([5; 32]), Some(link_key)).is_none());
+    }
+
+    #[test]
+    fn welcome_is_padded_for_a_large_probe_and_never_exceeds_it() {
+        let (links, _) = create_links();
+        let probe = Probe { send_time_us: 0, address_index: 0 };
+        let welcome = Welcome { probe, cookie: links.compute_cookie(ADDRESS, 5), sealed_key: None };
+        let lengths = [PROBE_BYTES, 1451, 1452, 8451, 8452]
+            .map(|probe_length| encode_welcome(3, welcome.clone(), probe_length).len());
+        assert_eq!(lengths, [40, 40, 1452, 1452, 8452]);
     }
 
     #[test]

@@ -41,6 +41,7 @@ pub use self::settings::{Settings, SignUp};
 pub use self::shard_map::{ShardMap, ShardRange};
 pub use self::updates::{ChainLengths, MAX_UPDATES_PAGE_COUNT, UpdatesPage, UpdatesRequest};
 use crate::statement::{Certified, OperatorSignature, Signable};
+use crate::transport::RELAY_RANGE_COUNT;
 use crate::{AccountId, ClusterId, NodeId, OPERATOR_COUNT, OperatorIndex, Partition};
 
 /// A verified `cluster.json`.
@@ -129,6 +130,21 @@ impl Cluster {
     /// Returns the node to which the shard map of `operator` assigns `partition`.
     pub fn get_owner(&self, operator: OperatorIndex, partition: Partition) -> &NodeAddress {
         self.get_operator(operator).get_owner(partition)
+    }
+
+    /// Returns which of [`RELAY_RANGE_COUNT`] equal ranges of partitions names the relay for `partition`.
+    ///
+    /// `random` draws it among the partitions with the same five owners. So it reveals no more than the
+    /// nodes' identifiers do, and all ranges get the same load, even that of one busy account.
+    pub fn select_relay_range(&self, partition: Partition, random: u16) -> u8 {
+        let ranges = self.operators.iter().map(|it| it.get_shard_map().get_range(partition));
+        let (first, last) = ranges.fold((0, u16::MAX), |(first, last), range| {
+            (first.max(range.first.0), last.min(range.last.0))
+        });
+        // In units of 2^-16 partitions.
+        let position = (u64::from(first) << 16) + u64::from(last - first + 1) * u64::from(random);
+        let scaled_position = position * u64::from(RELAY_RANGE_COUNT);
+        ((scaled_position / u64::from(self.settings.partition_count)) >> 16) as u8
     }
 
     /// Returns the node of `operator` that owned `partition` at setup.

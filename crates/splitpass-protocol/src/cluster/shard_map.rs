@@ -114,7 +114,12 @@ impl ShardMap {
 
     /// Returns the owner of `partition`, or of the last partition if it is out of range.
     pub(super) fn get_owner(&self, partition: Partition) -> NodeId {
-        self.0[self.0.partition_point(|range| range.first <= partition) - 1].node
+        self.get_range(partition).node
+    }
+
+    /// As [`Self::get_owner`], with the adjacent partitions of that owner.
+    pub(super) fn get_range(&self, partition: Partition) -> &ShardRange {
+        &self.0[self.0.partition_point(|range| range.first <= partition) - 1]
     }
 
     pub(super) fn validate(&self, partition_count: u16) -> Result<(), ClusterError> {

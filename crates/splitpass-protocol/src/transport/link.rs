@@ -7,17 +7,19 @@ use std::net::IpAddr;
 use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_crypto::{Digest, PublicSealingKey, SymmetricKey};
 
-use super::{MAX_DATAGRAM_BYTES, MAX_REQUEST_PACKET_BYTES, ReplyPacket, RequestPacket};
+use super::{MAX_DATAGRAM_BYTES, ReplyPacket, RequestPacket};
 use crate::encoding::{DecodeError, encode_with_domain};
 use crate::{ClusterId, NodeId, OperatorIndex};
 
 /// The first byte of a link's messages, which share the port and the path of clients' packets.
 pub const LINK_VERSION: u8 = 0x82;
-/// The bytes of [`ForwardedPacket`]s that fit one datagram.
-pub const BATCH_CAPACITY_BYTES: usize = MAX_DATAGRAM_BYTES - 100;
-/// The bytes of [`ReplyPacket`]s that fit one datagram.
-pub const REPLY_CAPACITY_BYTES: usize = MAX_DATAGRAM_BYTES - 14;
-/// A probe is padded to this length, which no [`Welcome`] exceeds.
+/// The bytes of [`ForwardedPacket`]s that fit a datagram on every path.
+pub const BATCH_CAPACITY_BYTES: usize = DatagramSize::Minimal.count_batch_bytes();
+/// The bytes of [`ReplyPacket`]s that fit a datagram on every path.
+pub const REPLY_CAPACITY_BYTES: usize = DatagramSize::Minimal.count_reply_bytes();
+/// The largest encoded [`LinkRequest`].
+pub const MAX_LINK_REQUEST_BYTES: usize = DatagramSize::Jumbo.count_bytes();
+/// A probe is padded to at least this length, which no [`Welcome`] exceeds.
 pub const PROBE_BYTES: usize = 128;
 
 /// Keeps the time of [`group_packets`] linear in the burst that follows a stall.
@@ -39,7 +41,8 @@ pub struct LinkRequest {
 /// What a [`LinkRequest`] holds.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum LinkRequestBody {
-    /// Answered by [`LinkReplyBody::Welcome`].
+    /// Answered by [`LinkReplyBody::Welcome`]. If the probe is padded to a larger [`DatagramSize`], so is
+    /// the welcome. Release 0.4.1 drops such a probe.
     Probe(Probe),
     /// Answered by any number of [`LinkReplyBody::Packets`]. If the request has a `relay_key`, it
     /// ends with a MAC under the key from [`Welcome::sealed_key`].
@@ -51,6 +54,26 @@ pub enum LinkRequestBody {
         /// The packets.
         packets: Vec<ForwardedPacket>,
     },
+    /// As `Batch`, in a datagram on a path that has carried a probe of `size` and its welcome.
+    LargeBatch {
+        /// From a recent [`Welcome`].
+        cookie: LinkCookie,
+        /// Bounds this datagram and those with its replies.
+        size: DatagramSize,
+        /// The packets.
+        packets: Vec<ForwardedPacket>,
+    },
+}
+
+/// The largest UDP payload that the path of a link carries without fragmentation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum DatagramSize {
+    /// [`MAX_DATAGRAM_BYTES`]
+    Minimal,
+    /// For an MTU of 1,500 bytes, with IPv6 too.
+    Ethernet,
+    /// For an MTU of 8,500 bytes or more, as within and between many data centers.
+    Jumbo,
 }
 
 /// Tests one of a node's addresses.
@@ -146,6 +169,33 @@ pub fn group_packets<T: BorshSerialize>(
     groups.into_iter().map(|(group, _)| group).collect()
 }
 
+impl DatagramSize {
+    /// Returns the largest size that a datagram of `length` bytes has reached, and at least `Minimal`.
+    pub fn from_length(length: usize) -> Self {
+        let mut sizes = [Self::Jumbo, Self::Ethernet].into_iter();
+        sizes.find(|size| length >= size.count_bytes()).unwrap_or(Self::Minimal)
+    }
+
+    /// Returns the length of the UDP payload.
+    pub const fn count_bytes(self) -> usize {
+        match self {
+            Self::Minimal => MAX_DATAGRAM_BYTES,
+            Self::Ethernet => 1452,
+            Self::Jumbo => 8452,
+        }
+    }
+
+    /// Returns the bytes of [`ForwardedPacket`]s that fit.
+    pub const fn count_batch_bytes(self) -> usize {
+        self.count_bytes() - 100
+    }
+
+    /// Returns the bytes of [`ReplyPacket`]s that fit.
+    pub const fn count_reply_bytes(self) -> usize {
+        self.count_bytes() - 14
+    }
+}
+
 impl LinkRequest {
     /// Encodes the request, pads a probe, and appends the MAC under `link_key`.
     pub fn encode(&self, link_key: Option<&SymmetricKey>) -> Vec<u8> {
@@ -161,9 +211,9 @@ impl LinkRequest {
 
     /// Reverses [`Self::encode`], without [`Self::verify_mac`].
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        if bytes.len() > MAX_REQUEST_PACKET_BYTES {
+        if bytes.len() > MAX_LINK_REQUEST_BYTES {
             return Err(DecodeError::Malformed(format!(
-                "the link request has {} bytes; the maximum is {MAX_REQUEST_PACKET_BYTES}",
+                "the link request has {} bytes; the maximum is {MAX_LINK_REQUEST_BYTES}",
                 bytes.len()
             )));
         }
@@ -223,12 +273,20 @@ mod tests {
     fn link_fixtures_are_unchanged() {
         splitpass_fixtures::check_encoding::<LinkRequest>("version-2/link-request");
         splitpass_fixtures::check_encoding::<LinkReply>("version-2/link-reply");
+        splitpass_fixtures::check_encoding::<LinkRequest>("version-7/link-request");
     }
 
     #[test]
     fn full_messages_fit_a_datagram_and_a_welcome_fits_its_probe() {
         let batch = encode_empty_batch(&SymmetricKey::from_bytes(&[6; 32]));
         assert_eq!(batch.len() + BATCH_CAPACITY_BYTES, MAX_DATAGRAM_BYTES);
+        let (size, packets) = (DatagramSize::Jumbo, Vec::new());
+        let large_batch =
+            build_request(LinkRequestBody::LargeBatch { cookie: COOKIE, size, packets });
+        assert_eq!(
+            large_batch.encode(Some(&SymmetricKey::from_bytes(&[6; 32]))).len(),
+            batch.len()
+        );
         let measure_reply = |body| LinkReply { link_id: 4, body }.encode().len();
         let header_length = measure_reply(LinkReplyBody::Packets(Vec::new()));
         assert_eq!(header_length + REPLY_CAPACITY_BYTES, MAX_DATAGRAM_BYTES);

@@ -21,6 +21,7 @@ pub use self::priority::{
     PriorityUse,
 };
 pub use self::relay::{
-    MAX_RELAY_PACKET_COUNT, MAX_RELAY_REQUEST_BYTES, RELAY_PATH, RelayRequest, RelayResponse,
+    MAX_RELAY_PACKET_COUNT, MAX_RELAY_REQUEST_BYTES, RELAY_PATH, RELAY_RANGE_COUNT,
+    RELAY_RANGE_PLACEHOLDER, RelayRequest, RelayResponse,
 };
 pub use self::write_half::{MAX_WRITE_HALF_BYTES, WriteHalf};

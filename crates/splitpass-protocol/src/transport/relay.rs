@@ -3,12 +3,18 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::packet::{decode_packet, encode_packet};
-use super::{MAX_REQUEST_PACKET_BYTES, ReplyPacket, RequestPacket};
+use super::{MAX_REQUEST_PACKET_BYTES, ReplyBody, ReplyPacket, RequestId, RequestPacket};
 use crate::OPERATOR_COUNT;
 use crate::encoding::DecodeError;
 
 /// The path, below a relay's URL, that takes a [`RelayRequest`] and returns a [`RelayResponse`].
 pub const RELAY_PATH: &str = "/v2/relay";
+/// In a relay's URL, a client replaces this by the hexadecimal digit of [`Cluster::select_relay_range`].
+///
+/// [`Cluster::select_relay_range`]: crate::cluster::Cluster::select_relay_range
+pub const RELAY_RANGE_PLACEHOLDER: &str = "{range}";
+/// The number of values of [`RELAY_RANGE_PLACEHOLDER`].
+pub const RELAY_RANGE_COUNT: u8 = 16;
 /// The most packets in one [`RelayRequest`].
 pub const MAX_RELAY_PACKET_COUNT: usize = 2 * OPERATOR_COUNT;
 /// The largest encoded [`RelayRequest`].
@@ -53,8 +59,46 @@ impl RelayResponse {
         encode_packet(self)
     }
 
+    /// Encodes the response with a further [`ReplyBody::Cluster`] for each of the encoded `documents`,
+    /// as chunks among which the documents appear uncopied.
+    pub fn encode_with_documents<Chunk: AsRef<[u8]> + From<Vec<u8>>>(
+        &self,
+        documents: Vec<(RequestId, Chunk)>,
+    ) -> Vec<Chunk> {
+        let mut head = self.encode();
+        // The number of packets follows the version.
+        head[1..5].copy_from_slice(&((self.0.len() + documents.len()) as u32).to_le_bytes());
+        let mut chunks = vec![head.into()];
+        for (id, document) in documents {
+            let packet = ReplyPacket { id, body: ReplyBody::Cluster(Vec::new()) };
+            let mut head = borsh::to_vec(&packet).expect("writing to a Vec cannot fail");
+            // The packet ends with the document's length.
+            head.splice(head.len() - 4.., (document.as_ref().len() as u32).to_le_bytes());
+            chunks.extend([head.into(), document]);
+        }
+        chunks
+    }
+
     /// Reverses [`Self::encode`]. Memory use is proportional to `bytes.len()`, which callers bound.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         decode_packet(bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn chunks_with_documents_equal_the_plain_encoding() {
+        let build_id = |counter| RequestId { channel: [7; 8], counter };
+        let sealed = ReplyPacket { id: build_id(0), body: ReplyBody::Sealed(vec![1; 9]) };
+        let documents = vec![(build_id(1), vec![2; 300]), (build_id(2), vec![3; 70_000])];
+        let document_packets = (documents.iter().cloned())
+            .map(|(id, bytes)| ReplyPacket { id, body: ReplyBody::Cluster(bytes) });
+        let expected =
+            RelayResponse([sealed.clone()].into_iter().chain(document_packets).collect());
+        let chunks = RelayResponse(vec![sealed]).encode_with_documents(documents);
+        assert_eq!(chunks.concat(), expected.encode());
     }
 }

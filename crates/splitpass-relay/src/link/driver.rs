@@ -54,7 +54,7 @@ impl Link {
         waiter: Option<Waiter>,
     ) -> (Duration, bool) {
         let LinkState { path, pending, queue, is_scheduled } = &mut *self.state.lock();
-        path.record_use();
+        path.record_packet();
         let round_trip = match path.get_route() {
             Route::Datagram(_) if measure_packet(&packet) <= BATCH_CAPACITY_BYTES => {
                 path.get_round_trip_time()
@@ -90,8 +90,9 @@ impl Link {
         );
         let is_due = *is_scheduled;
         let Route::Datagram(address) = path.get_route() else { return is_due };
-        let batches = group_packets(packets, BATCH_CAPACITY_BYTES).into_iter();
-        let datagrams: Vec<_> = batches.map(|batch| path.encode_batch(batch, false)).collect();
+        let size = path.get_datagram_size();
+        let batches = group_packets(packets, size.count_batch_bytes()).into_iter();
+        let datagrams: Vec<_> = batches.map(|batch| path.encode_batch(batch, None)).collect();
         drop(state);
         for datagram in datagrams {
             self.network.send_datagram(address, &datagram);
@@ -100,12 +101,14 @@ impl Link {
         is_due
     }
 
-    pub(super) fn receive_datagram(self: &Arc<Self>, body: LinkReplyBody) {
+    pub(super) fn receive_datagram(self: &Arc<Self>, body: LinkReplyBody, length: usize) {
         match body {
             LinkReplyBody::Welcome(welcome) => {
-                self.state.lock().path.receive_welcome(&welcome, self.network.start_time.elapsed());
+                let now = self.network.start_time.elapsed();
+                self.state.lock().path.receive_welcome(&welcome, length, now);
             }
             LinkReplyBody::Packets(packets) => {
+                self.state.lock().path.record_reply();
                 self.receive_replies(
                     packets.into_iter().map(|packet| Reply { packet, permit: None }),
                 );
@@ -131,7 +134,9 @@ impl Link {
                 Ok(addresses) => self.state.lock().path.set_addresses(addresses),
                 Err(error) => tracing::debug!(address = self.address, %error, "cannot resolve"),
             }
-            self.send_probes();
+            if self.state.lock().path.get_route() == Route::Down {
+                self.send_probes();
+            }
             sleep(RESOLUTION_INTERVAL).await;
         }
     }
@@ -179,9 +184,11 @@ impl Link {
     fn spawn_post(self: &Arc<Self>, path: &Path, packet: ForwardedPacket, is_large: bool) {
         self.counters.posted.inc();
         let (link, id) = (Arc::clone(self), packet.packet.get_id());
-        let body = path.encode_batch(vec![packet], is_large);
+        let body = path.encode_batch(vec![packet], Some(is_large));
+        let post_permit = self.network.acquire_post_permit(self.operator, is_large);
         tokio::spawn(async move {
             let post = async {
+                let _post_permit = post_permit?;
                 let permit = match is_large {
                     true => Some(Arc::new(link.network.reserve_large_reply(link.operator).await?)),
                     false => None,

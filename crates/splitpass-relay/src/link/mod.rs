@@ -6,21 +6,25 @@ mod path;
 mod pending;
 mod threads;
 
+use std::cell::RefCell;
 use std::collections::HashMap;
+use std::io::{self, IoSliceMut};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
+use quinn_udp::RecvMeta;
 use rand::RngExt;
 use rand::rand_core::UnwrapErr;
 use rand::rngs::SysRng;
 use splitpass_crypto::SealingKey;
 use splitpass_protocol::cluster::{Cluster, NodeAddress};
+use splitpass_protocol::transport::RequestPacket;
 use splitpass_protocol::transport::link::{ForwardedPacket, LinkReply, build_link_key_context};
-use splitpass_protocol::transport::{MAX_DATAGRAM_BYTES, RequestPacket};
 use splitpass_protocol::{NodeId, OPERATOR_COUNT, OperatorIndex};
 use splitpass_server::ServerError;
+use tokio::io::Interest;
 use tokio::net::UdpSocket;
 use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
@@ -28,22 +32,28 @@ use tokio::time::{Instant, sleep_until};
 
 pub(crate) use self::driver::Link;
 use self::driver::LinkState;
-use self::network::Network;
+use self::network::{LinkSocket, Network};
 use self::path::Path;
 pub(crate) use self::path::Route;
-use self::pending::PendingPackets;
 #[cfg(test)]
 pub(crate) use self::pending::tests::build_packet;
+use self::pending::{EntryBudget, PendingPackets};
+use crate::memory::MemoryLimits;
 use crate::metrics::{LinkCounters, Metrics};
 use crate::round::Waiter;
 
 /// The least time between two batches. The first packets after an idle period are sent at once.
 const BATCH_INTERVAL: Duration = Duration::from_millis(4);
+/// The datagrams that one system call reads. The sockets are many, so each holds few.
+const RECEIVE_BATCH_SIZE: usize = 4;
+/// Holds the datagrams of one node that the kernel has coalesced.
+const RECEIVE_BUFFER_BYTES: usize = 1 << 16;
 
 pub(crate) struct Links {
     table: RwLock<Table>,
     network: Arc<Network>,
     relay_key: Option<SealingKey>,
+    entry_budget: Arc<EntryBudget>,
     counters: [LinkCounters; OPERATOR_COUNT],
     runtimes: Vec<Handle>,
     batch: Mutex<Batch>,
@@ -68,19 +78,21 @@ impl Links {
         worker_count: usize,
         metrics: &Metrics,
     ) -> Result<Arc<Self>, ServerError> {
+        let limits = MemoryLimits::read();
         let links = Arc::new(Self {
             table: RwLock::default(),
-            network: Arc::new(Network::bind()?),
+            network: Arc::new(Network::bind(&limits)?),
             relay_key,
+            entry_budget: EntryBudget::new(limits.pending_packet_count),
             counters: OperatorIndex::ALL.map(|operator| metrics.get_link_counters(operator)),
             runtimes: threads::start_threads(worker_count).map_err(ServerError::Runtime)?,
             batch: Mutex::new(Batch { links: Vec::new(), earliest_time: Instant::now() }),
         });
         for (socket, runtime) in links.network.iter_sockets().zip(links.runtimes.iter().cycle()) {
             let _context = runtime.enter();
-            let socket =
-                socket.try_clone().and_then(UdpSocket::from_std).map_err(ServerError::Runtime)?;
-            runtime.spawn(Arc::clone(&links).receive_datagrams(socket));
+            let registration = socket.socket.try_clone().and_then(UdpSocket::from_std);
+            let registration = registration.map_err(ServerError::Runtime)?;
+            runtime.spawn(Arc::clone(&links).receive_datagrams(Arc::clone(socket), registration));
         }
         Ok(links)
     }
@@ -154,7 +166,7 @@ impl Links {
         let key_context = build_link_key_context(cluster.get_id(), operator, node.id);
         let path = Path::new(link_id, self.relay_key.clone(), key_context);
         let counters = self.counters[operator.to_offset()].clone();
-        let pending = PendingPackets::new(counters.clone());
+        let pending = PendingPackets::new(Arc::clone(&self.entry_budget), counters.clone());
         Arc::new(Link {
             operator,
             node: node.id,
@@ -188,15 +200,34 @@ impl Links {
         }
     }
 
-    async fn receive_datagrams(self: Arc<Self>, socket: UdpSocket) {
-        let mut buffer = [0; MAX_DATAGRAM_BYTES];
+    async fn receive_datagrams(self: Arc<Self>, socket: Arc<LinkSocket>, registration: UdpSocket) {
         loop {
-            if let Ok(length) = socket.recv(&mut buffer).await
-                && let Ok(reply) = LinkReply::decode(&buffer[..length])
-                && let Some((link, _)) = self.table.read().by_id.get(&reply.link_id)
-            {
-                link.receive_datagram(reply.body);
-            }
+            let _ = registration.async_io(Interest::READABLE, || self.read_batch(&socket)).await;
         }
+    }
+
+    /// Fails with [`io::ErrorKind::WouldBlock`] if it has emptied `socket`, which saves a system call.
+    fn read_batch(&self, socket: &LinkSocket) -> io::Result<()> {
+        thread_local! {
+            static STORAGE: RefCell<Vec<u8>> =
+                RefCell::new(vec![0; RECEIVE_BATCH_SIZE * RECEIVE_BUFFER_BYTES]);
+        }
+        STORAGE.with_borrow_mut(|storage| {
+            let mut buffers: Vec<_> =
+                storage.chunks_mut(RECEIVE_BUFFER_BYTES).map(IoSliceMut::new).collect();
+            let mut metadata = [RecvMeta::default(); RECEIVE_BATCH_SIZE];
+            let count = socket.state.recv((&socket.socket).into(), &mut buffers, &mut metadata)?;
+            for (buffer, metadata) in buffers.iter().zip(&metadata[..count]) {
+                for bytes in buffer[..metadata.len].chunks(metadata.stride.max(1)) {
+                    if let Ok(reply) = LinkReply::decode(bytes)
+                        && let Some((link, _)) = self.table.read().by_id.get(&reply.link_id)
+                    {
+                        link.receive_datagram(reply.body, bytes.len());
+                    }
+                }
+            }
+            let is_empty = count < RECEIVE_BATCH_SIZE.min(quinn_udp::BATCH_SIZE);
+            if is_empty { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) }
+        })
     }
 }

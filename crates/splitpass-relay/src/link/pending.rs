@@ -1,10 +1,13 @@
 //! The packets that wait for one node's replies, and the replies that wait for a client's next
 //! request. No sockets and no clock.
 //!
-//! The client is responsible for delivery. The link repeats each of its transmissions at most once,
-//! because that repairs a loss sooner: see `journal/relay-link.md`.
+//! The client is responsible for delivery. The link repeats a transmission at most once, and only if
+//! its round needs the reply, because that repairs a loss sooner: see `journal/relay-link.md`.
 
 use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use splitpass_protocol::transport::link::ForwardedPacket;
@@ -15,8 +18,24 @@ use crate::round::{ROUND_TIMEOUT, Reply, Waiter};
 
 /// The oldest entry is evicted, so that packets which never get a reply keep no others out.
 const MAX_ENTRY_COUNT: usize = 8192;
+/// A link keeps this many entries even if the other links have used up the [`EntryBudget`].
+const MIN_ENTRY_COUNT: usize = 16;
+/// A link earns one repetition with this many replies. Losses are rarer, so more late replies show a
+/// slow node, and repetitions would only add to its load.
+const REPLIES_PER_REPETITION: u32 = 32;
+/// In replies. It covers the packets of a few lost datagrams.
+const MAX_REPETITION_CREDIT: u32 = 32 * REPLIES_PER_REPETITION;
 /// The most requests that wait for one packet's reply. The oldest gets none.
 const MAX_WAITER_COUNT: usize = 4;
+
+/// Bounds the entries of all links together.
+pub(crate) struct EntryBudget {
+    count: AtomicUsize,
+    max_count: usize,
+}
+
+/// One entry's part of an [`EntryBudget`].
+struct EntryPermit(Arc<EntryBudget>);
 
 pub(crate) struct PendingPackets {
     entries: HashMap<RequestId, Entry>,
@@ -24,6 +43,8 @@ pub(crate) struct PendingPackets {
     send_times: VecDeque<(Duration, RequestId)>,
     /// The datagram transmissions that [`Self::poll_lost_packets`] has yet to examine.
     recent_send_times: VecDeque<(Duration, RequestId)>,
+    repetition_credit: u32,
+    budget: Arc<EntryBudget>,
     counters: LinkCounters,
 }
 
@@ -35,14 +56,38 @@ struct Entry {
     late_reply: Option<Reply>,
     /// Whether the reply exceeds a datagram, so that an HTTPS request fetches it.
     has_large_reply: bool,
+    _permit: EntryPermit,
+}
+
+impl EntryBudget {
+    pub(crate) fn new(max_count: usize) -> Arc<Self> {
+        Arc::new(Self { count: AtomicUsize::new(0), max_count })
+    }
+
+    fn acquire_permit(self: &Arc<Self>) -> EntryPermit {
+        self.count.fetch_add(1, Relaxed);
+        EntryPermit(Arc::clone(self))
+    }
+
+    fn is_exhausted(&self) -> bool {
+        self.count.load(Relaxed) >= self.max_count
+    }
+}
+
+impl Drop for EntryPermit {
+    fn drop(&mut self) {
+        self.0.count.fetch_sub(1, Relaxed);
+    }
 }
 
 impl PendingPackets {
-    pub(crate) fn new(counters: LinkCounters) -> Self {
+    pub(crate) fn new(budget: Arc<EntryBudget>, counters: LinkCounters) -> Self {
         Self {
             entries: HashMap::new(),
             send_times: VecDeque::new(),
             recent_send_times: VecDeque::new(),
+            repetition_credit: MAX_REPETITION_CREDIT,
+            budget,
             counters,
         }
     }
@@ -54,7 +99,8 @@ impl PendingPackets {
     /// Makes `waiter` receive the reply to `packet`, and returns whether to send the packet.
     ///
     /// That is unnecessary if the reply is here, or if a copy was sent less than `timeout` ago. For
-    /// HTTPS, which loses nothing, `timeout` is [`Duration::MAX`].
+    /// HTTPS, which loses nothing, `timeout` is [`Duration::MAX`]. Nor is a first-round packet sent
+    /// again if its request does not await it: the client only asks whether the reply has arrived.
     pub(super) fn add_packet(
         &mut self,
         packet: &ForwardedPacket,
@@ -73,6 +119,7 @@ impl PendingPackets {
                     waiters,
                     late_reply: None,
                     has_large_reply: false,
+                    _permit: self.budget.acquire_permit(),
                 };
                 self.entries.insert(id, entry);
             }
@@ -90,8 +137,9 @@ impl PendingPackets {
                 if entry.waiters.len() == MAX_WAITER_COUNT {
                     entry.waiters.remove(0);
                 }
+                let is_spare = id.counter == 0 && !waiter.is_awaited();
                 entry.waiters.push(waiter);
-                if entry.has_large_reply || now - entry.send_time < timeout {
+                if is_spare || entry.has_large_reply || now - entry.send_time < timeout {
                     return false;
                 }
                 self.counters.retransmitted.inc();
@@ -105,7 +153,7 @@ impl PendingPackets {
         true
     }
 
-    /// Appends the packets to `output` that have had no reply for `timeout` while a request waits.
+    /// Appends the packets to `output` that have had no reply for `timeout` and that a round needs.
     ///
     /// Returns whether a later call may find more.
     pub(super) fn poll_lost_packets(
@@ -115,14 +163,17 @@ impl PendingPackets {
         output: &mut Vec<ForwardedPacket>,
     ) -> bool {
         while let Some(&(send_time, id)) = self.recent_send_times.front() {
-            let entry = self.entries.get(&id).filter(|entry| {
+            let entry = self.entries.get_mut(&id).filter(|entry| {
                 entry.send_time == send_time && !entry.has_large_reply && entry.late_reply.is_none()
             });
             if let Some(entry) = entry {
                 if now < send_time + timeout {
                     return true;
                 }
-                if entry.waiters.iter().any(Waiter::is_waiting) {
+                let mut is_needed = false;
+                entry.waiters.iter_mut().for_each(|waiter| is_needed |= waiter.report_loss());
+                if is_needed && self.repetition_credit >= REPLIES_PER_REPETITION {
+                    self.repetition_credit -= REPLIES_PER_REPETITION;
                     self.counters.retransmitted.inc();
                     output.push(entry.packet.clone());
                 }
@@ -146,6 +197,7 @@ impl PendingPackets {
             ReplyBody::Hint(Hint::Unreachable) => self.counters.unreachable.inc(),
             _ => self.counters.answered.inc(),
         };
+        self.repetition_credit = MAX_REPETITION_CREDIT.min(self.repetition_credit + 1);
         if entry.deliver_reply(&reply) || reply.is_hint() || reply.permit.is_some() {
             self.entries.remove(&id);
         } else {
@@ -166,7 +218,9 @@ impl PendingPackets {
     pub(super) fn remove_old_entries(&mut self, now: Duration) {
         while let Some(&(send_time, id)) = self.send_times.front() {
             let is_expired = send_time + ROUND_TIMEOUT <= now;
-            if !is_expired && self.entries.len() < MAX_ENTRY_COUNT {
+            let max_count =
+                if self.budget.is_exhausted() { MIN_ENTRY_COUNT } else { MAX_ENTRY_COUNT };
+            if !is_expired && self.entries.len() < max_count {
                 return;
             }
             self.send_times.pop_front();
@@ -184,14 +238,12 @@ impl PendingPackets {
 impl Entry {
     /// Returns whether `reply` is part of any response.
     fn deliver_reply(&mut self, reply: &Reply) -> bool {
-        self.waiters.drain(..).filter(|waiter| waiter.add_reply(reply.clone())).count() > 0
+        self.waiters.drain(..).map(|it| it.add_reply(reply.clone())).filter(|it| *it).count() > 0
     }
 }
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use std::sync::Arc;
-
     use splitpass_protocol::transport::{ReplyPacket, RequestBody, RequestPacket};
     use splitpass_protocol::{NodeId, OperatorIndex};
 
@@ -199,6 +251,10 @@ pub(crate) mod tests {
     use crate::round::Round;
 
     const TIMEOUT: Duration = Duration::from_millis(50);
+
+    fn create_table() -> PendingPackets {
+        PendingPackets::new(EntryBudget::new(usize::MAX), LinkCounters::default())
+    }
 
     fn build_id(counter: u32) -> RequestId {
         RequestId { channel: [1; 8], counter }
@@ -227,7 +283,7 @@ pub(crate) mod tests {
 
     #[test]
     fn late_reply_is_fetched_without_the_node_and_then_expires() {
-        let pending = &mut PendingPackets::new(LinkCounters::default());
+        let pending = &mut create_table();
         for counter in 0..2 {
             add_packet(pending, counter, 0);
             pending.receive_reply(build_reply(counter, ReplyBody::Sealed(vec![5])));
@@ -240,7 +296,7 @@ pub(crate) mod tests {
 
     #[test]
     fn repeated_packet_is_sent_at_most_once_per_timeout_and_every_request_gets_the_reply() {
-        let pending = &mut PendingPackets::new(LinkCounters::default());
+        let pending = &mut create_table();
         let requests = [0, 49, 50, 99].map(|time_ms| add_packet(pending, 0, time_ms));
         assert_eq!(requests.each_ref().map(|(_, is_sent)| *is_sent), [true, false, true, false]);
         pending.receive_reply(build_reply(0, ReplyBody::Sealed(vec![5])));
@@ -252,7 +308,7 @@ pub(crate) mod tests {
 
     #[test]
     fn link_repeats_a_packet_once_and_only_while_a_request_waits_for_it() {
-        let pending = &mut PendingPackets::new(LinkCounters::default());
+        let pending = &mut create_table();
         let _requests = [0, 1].map(|counter| add_packet(pending, counter, 0));
         add_packet(pending, 2, 0);
         pending.receive_reply(build_reply(0, ReplyBody::Sealed(vec![5])));
@@ -265,9 +321,64 @@ pub(crate) mod tests {
         assert_eq!(polls, [(vec![], true), (vec![1], false), (vec![], false)]);
     }
 
+    fn count_repetitions(pending: &mut PendingPackets, time_ms: u64) -> usize {
+        let mut output = Vec::new();
+        pending.poll_lost_packets(TIMEOUT, Duration::from_millis(time_ms), &mut output);
+        output.len()
+    }
+
+    #[test]
+    fn links_repeat_only_the_packets_that_the_quorum_needs() {
+        let (round, mut tables) = (Round::new(5, 3), [(); 6].map(|()| create_table()));
+        let packet = ForwardedPacket { source: None, packet: build_packet(0) };
+        for (index, pending) in tables.iter_mut().enumerate() {
+            pending.add_packet(&packet, round.create_waiter(index < 5), TIMEOUT, Duration::ZERO);
+        }
+        // The first packet turns out to be only late, and the last is not awaited.
+        assert_eq!(count_repetitions(&mut tables[0], 50), 0);
+        tables[0].receive_reply(build_reply(0, ReplyBody::Sealed(vec![5])));
+        let counts = tables.each_mut().map(|pending| count_repetitions(pending, 50));
+        assert_eq!(counts, [0, 0, 0, 1, 1, 0]);
+    }
+
+    #[test]
+    fn slow_node_gets_one_repetition_for_32_replies() {
+        let (pending, mut repetition_count) = (&mut create_table(), 0);
+        for counter in 0..3200 {
+            let _request = add_packet(pending, counter, 60 * u64::from(counter));
+            repetition_count += count_repetitions(pending, 60 * u64::from(counter) + 50);
+            pending.receive_reply(build_reply(counter, ReplyBody::Sealed(vec![5])));
+        }
+        assert_eq!(repetition_count, 32 + 99);
+    }
+
+    #[test]
+    fn first_round_packet_is_sent_again_only_if_it_is_awaited() {
+        let (pending, round) = (&mut create_table(), Round::new(0, 0));
+        let are_sent = [0, 1].map(|counter| {
+            add_packet(pending, counter, 0);
+            let packet = ForwardedPacket { source: None, packet: build_packet(counter) };
+            pending.add_packet(&packet, round.create_waiter(false), TIMEOUT, 2 * TIMEOUT)
+        });
+        assert_eq!(are_sent, [false, true]);
+        assert!(add_packet(pending, 0, 100).1);
+    }
+
+    #[test]
+    fn links_share_one_budget_and_each_keeps_a_minimum() {
+        let budget = EntryBudget::new(100);
+        let mut tables = [(); 2].map(|()| PendingPackets::new(budget.clone(), Default::default()));
+        for pending in &mut tables {
+            (0..1000).for_each(|counter| assert!(add_packet(pending, counter, 0).1));
+        }
+        assert_eq!(tables.each_ref().map(|it| it.entries.len()), [100, MIN_ENTRY_COUNT]);
+        drop(tables);
+        assert_eq!(budget.count.load(Relaxed), 0);
+    }
+
     #[test]
     fn unanswered_packets_are_bounded_and_keep_no_new_packet_out() {
-        let pending = &mut PendingPackets::new(LinkCounters::default());
+        let pending = &mut create_table();
         let requests: Vec<_> =
             (1..=MAX_ENTRY_COUNT as u32).map(|counter| add_packet(pending, counter, 0)).collect();
         let (round, is_sent) = add_packet(pending, 0, 10);
@@ -279,7 +390,7 @@ pub(crate) mod tests {
 
     #[test]
     fn large_reply_is_fetched_once_and_a_failed_link_answers_its_packets() {
-        let pending = &mut PendingPackets::new(LinkCounters::default());
+        let pending = &mut create_table();
         let (round, _) = add_packet(pending, 0, 0);
         let hint = build_reply(0, ReplyBody::Hint(Hint::TooLarge));
         assert!(pending.receive_reply(hint.clone()).is_some());

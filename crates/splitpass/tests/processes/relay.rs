@@ -4,13 +4,14 @@ use std::io::{Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream, UdpSocket};
 use std::time::Duration;
 
-use splitpass_protocol::NodeId;
+use splitpass_protocol::cluster::UpdatesRequest;
 use splitpass_protocol::encoding::encode;
 use splitpass_protocol::message::Request;
 use splitpass_protocol::transport::{
     Hint, MAX_RELAY_REQUEST_BYTES, RelayRequest, RelayResponse, ReplyBody, RequestBody, RequestId,
     RequestPacket,
 };
+use splitpass_protocol::{NodeId, OperatorIndex};
 use splitpass_testkit::{
     CommandOutput, RelayProcess, Signal, TestCluster, get_binary_path, run_command, wait_until,
 };
@@ -176,9 +177,70 @@ fn the_response_comes_after_three_replies_and_later_ones_can_be_fetched() {
     });
 
     // The document does not fit a datagram.
-    let body = RequestBody::GetCluster(RequestId { channel: [1; 8], counter: 0 });
-    let replies = post_packets(&relay, DIRECT, 1, &[RequestPacket { body, ..packets[0].clone() }]);
-    assert_eq!(replies, [ReplyBody::Cluster(encode(cluster.read_cluster().get_document()))]);
+    let replies =
+        post_packets(&relay, DIRECT, 1, &[seal_packet(&cluster, 1, &Request::GetCluster)]);
+    let document_length = encode(cluster.read_cluster().get_document()).len();
+    assert!(matches!(&replies[..], [ReplyBody::Sealed(bytes)] if bytes.len() > document_length));
+}
+
+#[test]
+fn a_relay_answers_for_cluster_json_from_its_copy_while_it_can_follow_the_updates() {
+    let cluster = TestCluster::start();
+    let (relay, document) = (cluster.start_relay(&[]), cluster.read_cluster());
+    let id = RequestId { channel: [1; 8], counter: 0 };
+    let request =
+        UpdatesRequest { lengths: document.get_document().get_chain_lengths(), page_index: 0 };
+    let template = seal_packet(&cluster, 1, &Request::GetStatus);
+    let packets = [RequestBody::GetClusterUpdates(id, request), RequestBody::GetCluster(id)]
+        .map(|body| RequestPacket { body, ..template.clone() });
+    let whole_document = ReplyBody::Cluster(encode(document.get_document()));
+    let page = ReplyBody::ClusterUpdates(document.build_updates_page(&request));
+    cluster.kill_operator(1);
+    wait_until("the relay answers", || {
+        post_packets(&relay, DIRECT, 2, &packets) == [page.clone(), whole_document.clone()]
+    });
+
+    (2..=3).for_each(|operator| cluster.kill_operator(operator));
+    let (operator, node) = (OperatorIndex::ALL[4], NodeId(7));
+    let packets = [RequestPacket { operator, node, ..packets[0].clone() }];
+    wait_until("the relay asks a node", || {
+        post_packets(&relay, DIRECT, 1, &packets) == std::slice::from_ref(&whole_document)
+    });
+}
+
+#[test]
+fn a_busy_link_uses_large_datagrams() {
+    let cluster = TestCluster::start();
+    let (relay, document) = (cluster.start_relay(&["--no-rate-limit"]), cluster.read_cluster());
+    let count_datagrams =
+        || read_relay_metric(&relay, r#"link_events_total{operator="1",event="datagram"}"#);
+    wait_until("ten packets of over 300 bytes share a datagram", || {
+        let request = Request::GetApplicationKey("a".repeat(255));
+        let packets = [(); 10].map(|()| RawChannel::open(&document, 1).seal(&request));
+        let initial_count = count_datagrams();
+        let replies = post_packets(&relay, DIRECT, 5, &packets);
+        count_datagrams() == initial_count + 1.0
+            && replies.len() >= 5
+            && replies.iter().all(|reply| matches!(reply, ReplyBody::Sealed(_)))
+    });
+}
+
+#[test]
+fn idle_connections_give_way_to_new_ones() {
+    let cluster = TestCluster::start();
+    let relay = cluster.start_relay(&["--max-connections=8"]);
+    let open_connection = || {
+        let mut stream = TcpStream::connect(relay.url.trim_start_matches("http://")).ok()?;
+        stream.write_all(b"OPTIONS /v2/relay HTTP/1.1\r\nHost: a\r\n\r\n").ok()?;
+        stream.read_exact(&mut [0; 12]).ok().map(|()| stream)
+    };
+    let (start_time, mut streams) = (std::time::Instant::now(), Vec::new());
+    wait_until("three times the limit are served", || {
+        streams.extend(open_connection());
+        streams.len() == 24
+    });
+    assert!(start_time.elapsed() < Duration::from_secs(75), "the connections only timed out");
+    assert!(read_relay_metric(&relay, "open_connections") <= 8.0);
 }
 
 #[test]

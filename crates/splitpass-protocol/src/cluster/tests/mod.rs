@@ -385,3 +385,16 @@ fn unequal_contributions_give_unequal_fingerprints() {
     assert_eq!(compute_fingerprint(0, &contributions), compute_fingerprint(1, &contributions));
     assert_ne!(compute_fingerprint(0, &contributions), compute_fingerprint(1, &unequal));
 }
+
+#[test]
+fn relay_range_is_uniform_and_depends_only_on_the_owners() {
+    let cluster = Fixture::new(1).genesis;
+    let last_index = cluster.get_settings().partition_count - 1;
+    for (indices, first_range) in [([0, last_index / 2], 0), ([last_index / 2 + 1, last_index], 8)]
+    {
+        for random in 0..=u16::MAX {
+            let ranges = indices.map(|index| cluster.select_relay_range(Partition(index), random));
+            assert_eq!(ranges, [first_range + (random >> 13) as u8; 2]);
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! The relay as a process: start-up, reload, shutdown and its HTTP paths.
+
+use std::net::IpAddr;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::Duration;
+
+use http::{Method, Request, Response, StatusCode};
+use hyper::body::Incoming;
+use ipnet::IpNet;
+use parking_lot::RwLock;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+use splitpass_protocol::transport::RELAY_PATH;
+use splitpass_server::ServerError;
+use splitpass_server::service::{
+    ConnectionLimit, Executors, Monitored, Runtimes, Shutdown, bind_listener, bind_listeners,
+    identify_source, install_diagnostic_log, reserve_client_descriptors, serve_monitoring,
+};
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::Notify;
+use tokio_rustls::TlsAcceptor;
+
+use crate::connection::{LISTEN_BACKLOG, load_tls_acceptor, serve_clients};
+use crate::memory::MemoryLimits;
+use crate::metrics::ServerMetrics;
+use crate::request::RateLimited;
+use crate::warnings::{self, ProxyWarning, has_proxy_header};
+use crate::{Relay, RelayConfig, RelayOptions, ResponseBody};
+
+const MONITORING_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What the client connections share.
+pub(crate) struct Server {
+    pub(crate) relay: Arc<Relay>,
+    pub(crate) tls: RwLock<Option<TlsAcceptor>>,
+    pub(crate) connections: Arc<ConnectionLimit>,
+    /// Each notification closes the connection that has been idle for longest.
+    pub(crate) eviction: Notify,
+    pub(crate) trusted_proxies: Vec<IpNet>,
+    pub(crate) metrics: ServerMetrics,
+    proxy_warning: ProxyWarning,
+    shutdown: Shutdown,
+}
+
+/// Serves until SIGTERM or SIGINT, and reloads the certificate on SIGHUP.
+///
+/// Blocks, and installs the process's `tracing` subscriber. Must not be called inside a runtime.
+pub fn run(config: &RelayConfig) -> Result<(), ServerError> {
+    let _log_guard = install_diagnostic_log(&config.log)?;
+    let worker_count = (config.worker_threads.or(std::thread::available_parallelism().ok()))
+        .map_or(1, NonZeroUsize::get);
+    let runtimes = Runtimes::start(worker_count).map_err(ServerError::Runtime)?;
+    let result = runtimes.background.block_on(serve_until_signal(config, runtimes.get_executors()));
+    runtimes.stop();
+    result
+}
+
+async fn serve_until_signal(config: &RelayConfig, executors: Executors) -> Result<(), ServerError> {
+    let listen_for = |kind| signal(kind).map_err(ServerError::Runtime);
+    let mut terminate = listen_for(SignalKind::terminate())?;
+    let mut interrupt = listen_for(SignalKind::interrupt())?;
+    let mut hangup = listen_for(SignalKind::hangup())?;
+    let server = Server::start(config, &executors)?;
+    loop {
+        tokio::select! {
+            _ = terminate.recv() => break,
+            _ = interrupt.recv() => break,
+            _ = hangup.recv() => server.reload_certificate(config),
+        }
+    }
+    tracing::info!("shutting down");
+    server.shutdown.drain().await;
+    Ok(())
+}
+
+impl Server {
+    /// Must be called inside the background runtime.
+    fn start(config: &RelayConfig, executors: &Executors) -> Result<Arc<Self>, ServerError> {
+        let tls = config.certificate.as_ref().map(load_tls_acceptor).transpose()?;
+        let max_connections =
+            config.max_connections.get().min(MemoryLimits::read().connection_count);
+        let max_connections =
+            reserve_client_descriptors(max_connections).map_err(ServerError::Runtime)?;
+        let worker_count = executors.workers.len();
+        let listeners = bind_listeners(config.listen_address, worker_count, LISTEN_BACKLOG)?;
+        let metrics_listener = config.metrics_address.map(bind_listener).transpose()?;
+        let relay = Relay::start(RelayOptions {
+            cluster: config.cluster.clone(),
+            relay_key: config.relay_key.clone(),
+            operations_per_second: config.operations_per_second,
+            worker_count,
+        })?;
+        let server = Arc::new(Self {
+            relay,
+            tls: RwLock::new(tls),
+            connections: ConnectionLimit::new(max_connections),
+            eviction: Notify::new(),
+            trusted_proxies: config.trusted_proxies.clone(),
+            metrics: ServerMetrics::default(),
+            proxy_warning: ProxyWarning::default(),
+            shutdown: Shutdown::new(Duration::ZERO),
+        });
+
+        for (worker, listener) in std::iter::zip(executors.workers.iter(), listeners) {
+            let _context = worker.enter();
+            let listener = TcpListener::from_std(listener).map_err(ServerError::Runtime)?;
+            worker.spawn(serve_clients(Arc::clone(&server), listener));
+        }
+        if let Some(listener) = metrics_listener {
+            let listener = TcpListener::from_std(listener).map_err(ServerError::Runtime)?;
+            tokio::spawn(serve_monitoring(Arc::clone(&server), listener, MONITORING_TIMEOUT));
+        }
+        tracing::info!(
+            address = %config.listen_address, has_tls = config.certificate.is_some(),
+            public_key = config.relay_key.as_ref().map(|key| key.get_public_key().to_string()),
+            worker_count, max_connections, "listening"
+        );
+        Ok(server)
+    }
+
+    /// After an error the relay keeps its certificate.
+    fn reload_certificate(&self, config: &RelayConfig) {
+        let result = config.certificate.as_ref().map(load_tls_acceptor).transpose();
+        self.metrics.has_reload_failed.set(result.is_err().into());
+        match result {
+            Ok(tls) => {
+                *self.tls.write() = tls;
+                tracing::info!("reloaded the certificate");
+            }
+            Err(error) => tracing::error!(%error, "reload failed"),
+        }
+    }
+
+    pub(crate) async fn serve_request(
+        &self,
+        peer_address: IpAddr,
+        request: Request<Incoming>,
+    ) -> Response<ResponseBody> {
+        match (request.method(), request.uri().path()) {
+            (&Method::POST, RELAY_PATH) => self.serve_round(peer_address, request).await,
+            // A client opens its connection ahead of a login with this request.
+            (&Method::OPTIONS, RELAY_PATH) => {
+                ResponseBody::default().into_response(StatusCode::NO_CONTENT)
+            }
+            (_, RELAY_PATH) => {
+                let reason = "the method must be POST".to_owned();
+                self.relay.refuse_request(StatusCode::METHOD_NOT_ALLOWED, reason)
+            }
+            (&Method::GET, "/readyz") => {
+                let (status, text) = self.describe_readiness();
+                ResponseBody::from(text).into_response(status)
+            }
+            _ => {
+                let reason = format!("this Splitpass relay serves POST {RELAY_PATH}");
+                self.relay.refuse_request(StatusCode::NOT_FOUND, reason)
+            }
+        }
+    }
+
+    async fn serve_round(
+        &self,
+        peer_address: IpAddr,
+        request: Request<Incoming>,
+    ) -> Response<ResponseBody> {
+        let source = identify_source(&self.trusted_proxies, peer_address, request.headers());
+        let has_proxy_header = has_proxy_header(request.headers());
+        let _in_flight = self.shutdown.track_request();
+        let response = self.relay.serve_body(source, request.into_body()).await;
+        if source == peer_address && response.status().is_success() {
+            let is_limited = response.extensions().get::<RateLimited>().is_some();
+            self.proxy_warning.observe_request(source, has_proxy_header, is_limited);
+        }
+        response
+    }
+}
+
+impl Monitored for Server {
+    fn is_ready(&self) -> bool {
+        self.relay.is_ready() && !self.shutdown.is_draining()
+    }
+
+    fn list_warnings(&self) -> Vec<String> {
+        let proxy_warning = self.proxy_warning.is_active().then(|| warnings::PROXY.to_owned());
+        self.relay.list_warnings().into_iter().chain(proxy_warning).collect()
+    }
+
+    fn register_metrics(&self, registry: &mut Registry) {
+        self.relay.register_metrics(registry);
+        let registry = registry.sub_registry_with_prefix("relay");
+        self.metrics.register(registry);
+        for (name, help, value) in [
+            ("open_connections", "Client connections", self.connections.get_open_count()),
+            ("max_connections", "The limit on them", self.connections.get_max_count()),
+        ] {
+            registry.register(name, help, ConstGauge::new(value as i64));
+        }
+    }
+}
