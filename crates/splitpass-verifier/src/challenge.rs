@@ -10,7 +10,8 @@ use splitpass_protocol::encoding::{decode, encode, hash_with_domain};
 use crate::clock::ClockReading;
 use crate::{ExchangeKey, LEASE_DURATION, Nonce};
 
-pub(crate) const CHALLENGE_LIFETIME: Duration = Duration::from_secs(300);
+/// How long a verifier accepts a login for a challenge.
+pub const CHALLENGE_LIFETIME: Duration = Duration::from_secs(300);
 /// The random bytes of a challenge's nonce. The others are a hash of them.
 const RANDOM_NONCE_BYTES: usize = 24;
 /// Allows for the rates and the resolution of the verifier's and the operators' clocks.
@@ -21,6 +22,12 @@ pub(crate) type VerifierId = [u8; 16];
 
 pub(crate) struct StoredChallenge {
     pub key: ExchangeKey,
+    pub origin: ChallengeOrigin,
+}
+
+/// Who issued a challenge, and when.
+#[derive(Clone, Copy)]
+pub(crate) struct ChallengeOrigin {
     pub issuer: VerifierId,
     /// On the issuer's clocks, before anyone else knew the nonce.
     pub creation: ClockReading,
@@ -41,9 +48,9 @@ pub(crate) fn is_challenge_nonce(nonce: &Nonce) -> bool {
 
 impl StoredChallenge {
     pub fn encode(&self) -> Zeroizing<String> {
-        let ClockReading { wall_time, monotonic_time } = self.creation;
-        let fields =
-            (self.key.expose_seed(), self.issuer, wall_time, monotonic_time.as_millis() as u64);
+        let ChallengeOrigin { issuer, creation } = self.origin;
+        let ClockReading { wall_time, monotonic_time } = creation;
+        let fields = (self.key.expose_seed(), issuer, wall_time, monotonic_time.as_millis() as u64);
         Zeroizing::new(URL_SAFE_NO_PAD.encode(&*Zeroizing::new(encode(&fields))))
     }
 
@@ -52,9 +59,12 @@ impl StoredChallenge {
         let (seed, issuer, wall_time, monotonic_ms) = decode(&bytes).ok()?;
         let creation =
             ClockReading { wall_time, monotonic_time: Duration::from_millis(monotonic_ms) };
-        Some(Self { key: ExchangeKey::from_seed(&Zeroizing::new(seed)), issuer, creation })
+        let origin = ChallengeOrigin { issuer, creation };
+        Some(Self { key: ExchangeKey::from_seed(&Zeroizing::new(seed)), origin })
     }
+}
 
+impl ChallengeOrigin {
     /// Returns whether the challenge is older than [`CHALLENGE_LIFETIME`]. A store may keep it longer.
     pub fn is_expired(&self, verifier: VerifierId, now: ClockReading) -> bool {
         now.wall_time.saturating_duration_since(self.creation.wall_time) > CHALLENGE_LIFETIME

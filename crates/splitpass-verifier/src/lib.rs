@@ -28,6 +28,7 @@
 
 mod challenge;
 mod clock;
+mod derived_challenge;
 mod error;
 mod offline;
 mod store;
@@ -53,8 +54,10 @@ pub use self::store::{ExpiringStore, StoreError, StoreFuture};
 pub use self::updates::MAX_CLUSTER_AGE;
 pub use self::verifier::{CheckOptions, LoginRequest, Verifier, VerifierConfig};
 
-/// For this repository's tests, benchmarks and demo. It is no stable interface, and decides no login.
+/// For this repository's programs and tests. It is no stable interface, and decides no login.
 #[doc(hidden)]
 pub mod internal {
+    pub use crate::challenge::CHALLENGE_LIFETIME;
+    pub use crate::derived_challenge::read_creation_time;
     pub use crate::offline::OfflineVerifier;
 }

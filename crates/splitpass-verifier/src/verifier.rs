@@ -12,15 +12,18 @@ use splitpass_protocol::cluster::Settings;
 use splitpass_protocol::encoding::hash_with_domain;
 
 use crate::challenge::{
-    CHALLENGE_LIFETIME, StoredChallenge, VerifierId, build_challenge_nonce, is_challenge_nonce,
+    CHALLENGE_LIFETIME, ChallengeOrigin, StoredChallenge, VerifierId, build_challenge_nonce,
+    is_challenge_nonce,
 };
 use crate::clock::ClockReading;
+use crate::derived_challenge::DerivedChallenge;
 use crate::offline::OfflineVerifier;
 use crate::store::{ExpiringMap, MemoryStore};
 use crate::updates::ClusterUpdater;
 use crate::{
     AccountId, Challenge, Client, ClientError, DEFAULT_CLOCK_TOLERANCE, Digest, ExchangeKey,
-    ExpiringStore, Nonce, SessionClaims, StoreError, Token, VerifiedSession, VerifyError,
+    ExpiringStore, Nonce, SessionClaims, StoreError, SymmetricKey, Token, VerifiedSession,
+    VerifyError,
 };
 
 const MAX_CHALLENGE_COUNT: usize = 100_000;
@@ -138,12 +141,11 @@ impl Verifier {
     /// Have the client fetch it when the user submits the password. A login that arrives within
     /// [`crate::LEASE_DURATION`] of this call needs no revocation check.
     pub async fn create_challenge(&self) -> Result<Challenge, VerifyError> {
-        let Shared { client, config, id, updater, store, .. } = &*self.0;
-        updater.prepare_verification();
+        let Shared { client, config, store, .. } = &*self.0;
         let key = ExchangeKey::generate(&mut PlatformRng(client.get_platform()));
         let (nonce, public_key) =
             (build_challenge_nonce(client.get_platform().generate_bytes()), key.get_public_key());
-        let stored = StoredChallenge { key, issuer: *id, creation: ClockReading::read(client) };
+        let stored = StoredChallenge { key, origin: self.begin_challenge() };
         let challenge_key = build_challenge_key(&nonce);
         if !store.add(&challenge_key, &stored.encode(), CHALLENGE_LIFETIME).await? {
             let reason = "`add` returned false for a new challenge's key";
@@ -164,7 +166,7 @@ impl Verifier {
         let stored_text = Zeroizing::new(store.get(&challenge_key).await?);
         let now = ClockReading::read(client);
         let challenge = stored_text.as_deref().and_then(StoredChallenge::decode);
-        if challenge.as_ref().is_some_and(|challenge| challenge.is_expired(*id, now)) {
+        if challenge.as_ref().is_some_and(|challenge| challenge.origin.is_expired(*id, now)) {
             return Err(VerifyError::UnknownChallenge);
         }
         // The use of a challenge's token is recorded only by the deletion of the challenge.
@@ -174,15 +176,9 @@ impl Verifier {
         if challenge.is_none() {
             config.check_store()?;
         }
-        let check = self.check_login(request, claims.account, key, challenge.as_ref());
-        let timeout = client.get_timeout().saturating_add(TIMEOUT_MARGIN);
-        let Either::Left((result, _)) =
-            select(pin!(check), client.get_platform().sleep(timeout)).await
-        else {
-            let detail = "no three answered within the timeout".to_owned();
-            return Err(VerifyError::Unavailable(ClientError::Unavailable(detail)));
-        };
-        let (session, is_leased) = result?;
+        let origin = challenge.as_ref().map(|challenge| challenge.origin);
+        let (session, is_leased) =
+            self.check_login_with_timeout(request, claims.account, key, origin).await?;
 
         // Only a valid proof uses up a challenge: operators see the token and could otherwise do so.
         let is_first_use = if let Some(challenge) = &challenge {
@@ -228,6 +224,47 @@ impl Verifier {
         Ok(is_current)
     }
 
+    /// As [`Self::create_challenge`], but stores nothing. Whoever has `secret` can derive the
+    /// session key of each such login from its token.
+    #[doc(hidden)]
+    pub fn derive_challenge(&self, secret: &SymmetricKey) -> Challenge {
+        let random_bytes = self.0.client.get_platform().generate_bytes();
+        let challenge = DerivedChallenge::new(secret, self.begin_challenge(), random_bytes);
+        let (nonce, public_key) = (challenge.nonce, challenge.derive_key().get_public_key());
+        Challenge { audience: self.0.config.audience.clone(), nonce, public_key }
+    }
+
+    /// As [`Self::verify`], for [`Self::derive_challenge`] with one of `secrets`. **It accepts a
+    /// login repeatedly**, so the caller must refuse a repeated nonce for the challenge's lifetime.
+    #[doc(hidden)]
+    pub async fn verify_derived(
+        &self,
+        request: &LoginRequest,
+        secrets: &[SymmetricKey],
+    ) -> Result<VerifiedSession, VerifyError> {
+        let Shared { client, id, .. } = &*self.0;
+        let claims = request.token.decode()?.statement;
+        request.check_claims(&claims)?;
+        let (key, origin) = DerivedChallenge::parse(claims.nonce, secrets)
+            .map(|challenge| (challenge.derive_key(), challenge.read_origin(*id)))
+            .filter(|(_, origin)| !origin.is_expired(*id, ClockReading::read(client)))
+            .ok_or(VerifyError::UnknownChallenge)?;
+        Ok(self.check_login_with_timeout(request, claims.account, &key, Some(origin)).await?.0)
+    }
+
+    /// Returns whether the operators' lease shows that the password of the login with `nonce` is
+    /// still current. [`Self::verify_derived`] must have accepted that login.
+    #[doc(hidden)]
+    pub fn is_leased(&self, nonce: Nonce, secrets: &[SymmetricKey]) -> bool {
+        let origin = DerivedChallenge::parse(nonce, secrets).map(|it| it.read_origin(self.0.id));
+        !self.get_remaining_lease(origin).is_zero()
+    }
+
+    fn begin_challenge(&self) -> ChallengeOrigin {
+        self.0.updater.prepare_verification();
+        ChallengeOrigin { issuer: self.0.id, creation: ClockReading::read(&self.0.client) }
+    }
+
     /// Deletes `challenge` from the store, and returns whether it existed.
     async fn use_challenge(
         &self,
@@ -238,7 +275,8 @@ impl Verifier {
     ) -> Result<bool, VerifyError> {
         let store = &self.0.store;
         let is_first_use = store.delete(challenge_key).await?;
-        if !is_first_use || !was_leased || !self.get_remaining_lease(Some(challenge)).is_zero() {
+        let remaining_lease = self.get_remaining_lease(Some(challenge.origin));
+        if !is_first_use || !was_leased || !remaining_lease.is_zero() {
             return Ok(is_first_use);
         }
         // A slow store has outlasted the lease.
@@ -249,11 +287,29 @@ impl Verifier {
         result?.then_some(true).ok_or(VerifyError::Revoked)
     }
 
-    fn get_remaining_lease(&self, challenge: Option<&StoredChallenge>) -> Duration {
+    fn get_remaining_lease(&self, origin: Option<ChallengeOrigin>) -> Duration {
         let Shared { client, config, id, .. } = &*self.0;
-        challenge.map_or(Duration::ZERO, |challenge| {
-            challenge.get_remaining_lease(*id, ClockReading::read(client), config.max_clock_skew)
+        origin.map_or(Duration::ZERO, |origin| {
+            origin.get_remaining_lease(*id, ClockReading::read(client), config.max_clock_skew)
         })
+    }
+
+    async fn check_login_with_timeout(
+        &self,
+        request: &LoginRequest,
+        account: AccountId,
+        key: &ExchangeKey,
+        origin: Option<ChallengeOrigin>,
+    ) -> Result<(VerifiedSession, bool), VerifyError> {
+        let (client, check) = (&self.0.client, self.check_login(request, account, key, origin));
+        let timeout = client.get_timeout().saturating_add(TIMEOUT_MARGIN);
+        match select(pin!(check), client.get_platform().sleep(timeout)).await {
+            Either::Left((result, _)) => result,
+            Either::Right(_) => {
+                let detail = "no three answered within the timeout".to_owned();
+                Err(VerifyError::Unavailable(ClientError::Unavailable(detail)))
+            }
+        }
     }
 
     /// Runs the checks that may wait for operators. Also returns whether the lease replaced one.
@@ -262,10 +318,9 @@ impl Verifier {
         request: &LoginRequest,
         account: AccountId,
         key: &ExchangeKey,
-        challenge: Option<&StoredChallenge>,
+        origin: Option<ChallengeOrigin>,
     ) -> Result<(VerifiedSession, bool), VerifyError> {
-        let (updater, get_remaining_lease) =
-            (&self.0.updater, || self.get_remaining_lease(challenge));
+        let (updater, get_remaining_lease) = (&self.0.updater, || self.get_remaining_lease(origin));
         let mut update_result = updater.limit_age(account, get_remaining_lease()).await;
         let mut result = self.verify_signatures(request, key);
         if update_result.is_ok() && result.as_ref().is_err_and(VerifyError::may_need_cluster_update)
