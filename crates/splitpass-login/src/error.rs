@@ -5,6 +5,8 @@ use axum::response::{IntoResponse, Response};
 use http::StatusCode;
 use serde::Serialize;
 
+use crate::database::DatabaseError;
+
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, strum::IntoStaticStr)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
@@ -19,6 +21,7 @@ pub enum ErrorCode {
     NotGranted,
     Suspended,
     InvalidLink,
+    LinkClaimed,
     AddressTaken,
     CodeReplaced,
     Throttled,
@@ -49,7 +52,7 @@ impl ErrorCode {
             | Self::LinkRequired
             | Self::NotGranted
             | Self::Suspended => StatusCode::FORBIDDEN,
-            Self::InvalidLink => StatusCode::GONE,
+            Self::InvalidLink | Self::LinkClaimed => StatusCode::GONE,
             Self::AddressTaken | Self::CodeReplaced => StatusCode::CONFLICT,
             Self::Throttled | Self::RateLimited => StatusCode::TOO_MANY_REQUESTS,
             Self::InternalError => StatusCode::INTERNAL_SERVER_ERROR,
@@ -83,6 +86,15 @@ impl From<ErrorCode> for ApiError {
 impl From<anyhow::Error> for ApiError {
     fn from(cause: anyhow::Error) -> Self {
         Self { cause: Some(cause), ..Self::new(ErrorCode::InternalError) }
+    }
+}
+
+impl From<DatabaseError> for ApiError {
+    fn from(error: DatabaseError) -> Self {
+        match error {
+            DatabaseError::Overloaded => Self::new(ErrorCode::Unavailable),
+            error => anyhow::Error::from(error).into(),
+        }
     }
 }
 

@@ -1,0 +1,121 @@
+//! Concurrent calls of one query share a statement and a commit.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::time::{Instant, sleep_until};
+
+use super::{Backend, Database, DatabaseError, Result, Row, Value};
+
+const MAX_BATCH_SIZE: usize = 256;
+const MAX_QUEUE_LENGTH: usize = 8192;
+/// Per query. Several keep a distant database busy, and let one connection stall.
+const MAX_RUNNING_BATCH_COUNT: usize = 4;
+/// A statement costs PostgreSQL as much as about ten rows, so calls wait this long for others.
+/// A call that follows a pause does not wait.
+const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(3);
+
+/// A query with at most one result row for each call.
+#[derive(Clone, Copy)]
+pub struct BatchQuery {
+    /// Each parameter is an array with an element for each call, as for
+    /// `unnest($1, $2) WITH ORDINALITY AS input (a, b, index)`. The last result column is `index`.
+    ///
+    /// The calls are sorted by their parameters, which gives all batches one order of locks.
+    pub postgresql: &'static str,
+    /// Runs once for each call.
+    pub sqlite: &'static str,
+}
+
+/// Runs a [`BatchQuery`]. A batch starts after its last call, so no call reads older state.
+pub struct Batcher(mpsc::Sender<Call>);
+
+type Reply = oneshot::Sender<Result<Option<Row>>>;
+type Call = (Vec<Value>, Reply);
+
+impl Batcher {
+    /// Starts a task that ends with the batcher. `database` must not be a transaction.
+    pub fn new(database: &Database, query: BatchQuery) -> Self {
+        let (sender, calls) = mpsc::channel(MAX_QUEUE_LENGTH);
+        tokio::spawn(collect_batches(database.clone(), query, calls));
+        Self(sender)
+    }
+
+    /// Returns the row for `parameters`, after the commit. Never call it during a transaction.
+    pub async fn run(&self, parameters: Vec<Value>) -> Result<Option<Row>> {
+        let (reply, result) = oneshot::channel();
+        self.0.try_send((parameters, reply)).map_err(|_| DatabaseError::Overloaded)?;
+        result.await.map_err(|_| DatabaseError::Failed("the service is stopping".to_owned()))?
+    }
+
+    /// Returns how many calls wait for a batch to start.
+    pub fn get_queue_length(&self) -> usize {
+        MAX_QUEUE_LENGTH - self.0.capacity()
+    }
+}
+
+async fn collect_batches(database: Database, query: BatchQuery, mut queue: mpsc::Receiver<Call>) {
+    // SQLite runs one batch at a time, so more would only be smaller.
+    let permit_count = if database.is_postgresql() { MAX_RUNNING_BATCH_COUNT } else { 1 };
+    let permits = Arc::new(Semaphore::new(permit_count));
+    while let Ok(permit) = Arc::clone(&permits).acquire_owned().await {
+        let mut calls = Vec::new();
+        if queue.recv_many(&mut calls, MAX_BATCH_SIZE).await == 0 {
+            return;
+        }
+        let next_start_time = Instant::now() + MIN_BATCH_INTERVAL;
+        calls.retain(|(_, reply)| !reply.is_closed());
+        if !calls.is_empty() {
+            tokio::spawn(serve_calls(database.clone(), query, calls, permit));
+        }
+        if queue.len() < MAX_BATCH_SIZE {
+            sleep_until(next_start_time).await;
+        }
+    }
+}
+
+async fn serve_calls(
+    database: Database,
+    query: BatchQuery,
+    mut calls: Vec<Call>,
+    permit: OwnedSemaphorePermit,
+) {
+    calls.sort_by(|(first, _), (second, _)| first.cmp(second));
+    let (inputs, replies): (Vec<_>, Vec<_>) = calls.into_iter().unzip();
+    let result = run_batch(&database, query, &inputs).await;
+    drop(permit);
+    match result {
+        Ok(rows) => {
+            replies.into_iter().zip(rows).for_each(|(reply, row)| drop(reply.send(Ok(row))))
+        }
+        Err(error) if inputs.len() > 1 && may_be_caused_by_one_call(&error) => {
+            let database = &database;
+            let serve_call = |(input, reply): Call| async move {
+                let result = run_batch(database, query, &[input]).await;
+                drop(reply.send(result.map(|mut rows| rows.pop().flatten())));
+            };
+            futures::future::join_all(inputs.into_iter().zip(replies).map(serve_call)).await;
+        }
+        Err(error) => replies.into_iter().for_each(|reply| drop(reply.send(Err(error.clone())))),
+    }
+}
+
+async fn run_batch(
+    database: &Database,
+    query: BatchQuery,
+    inputs: &[Vec<Value>],
+) -> Result<Vec<Option<Row>>> {
+    match &database.0 {
+        Backend::Sqlite(connections) => connections.run_batch(query.sqlite, inputs.to_vec()).await,
+        Backend::Postgresql(pool) => pool.run_batch(query.postgresql, inputs).await,
+        _ => Err(DatabaseError::Failed("a batch cannot run in a transaction".to_owned())),
+    }
+}
+
+/// Returns whether `error` is about a row affected twice, invalid data, a constraint, a deadlock
+/// or a lock's timeout.
+fn may_be_caused_by_one_call(error: &DatabaseError) -> bool {
+    matches!(error, DatabaseError::Rejected { code, .. }
+        if ["21", "22", "23", "40P01", "55P03"].iter().any(|prefix| code.starts_with(prefix)))
+}

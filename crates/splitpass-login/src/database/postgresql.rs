@@ -1,0 +1,352 @@
+//! PostgreSQL: a bounded pool of connections to the primary.
+//!
+//! Nothing depends on a connection's state, so a pooler in transaction mode works: each statement
+//! is unnamed and runs in a transaction that sets its own isolation level and timeouts.
+
+use std::error::Error as _;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use const_format::concatcp;
+use futures::TryStreamExt as _;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, timeout};
+use tokio_postgres::error::SqlState;
+use tokio_postgres::types::{ToSql, Type};
+use tokio_postgres::{AsyncMessage, Client};
+use tokio_postgres_rustls::MakeRustlsConnect;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::postgresql_url::parse_url;
+use super::{DatabaseError, FromValue, Output, Result, Row, Value};
+
+/// The longest wait for a connection.
+const ACQUISITION_TIMEOUT: Duration = Duration::from_secs(5);
+/// Closes a connection whose server has not even reported the statement's timeout.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A firewall or a failover can make an idle connection silent.
+const MAX_IDLE_DURATION: Duration = Duration::from_secs(5);
+
+/// The second timeout releases the locks of an instance that is paused or cut off.
+const BEGIN: &str = "BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL statement_timeout = 5000;
+    SET LOCAL idle_in_transaction_session_timeout = 5000; SET LOCAL client_min_messages = warning";
+/// One locked row must not hold back the other calls of a batch.
+const BEGIN_BATCH: &str = concatcp!(BEGIN, "; SET LOCAL lock_timeout = 500; SET LOCAL jit = off");
+const BEGIN_MIGRATION: &str = "BEGIN ISOLATION LEVEL READ COMMITTED;
+    SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = 0; SET LOCAL tcp_user_timeout = 10000;
+    SET LOCAL idle_in_transaction_session_timeout = 5000";
+
+/// A standby accepts no login, and may still have sessions that have ended.
+///
+/// A commit that waits for a synchronous standby has no timeout, and its process outlives its
+/// connection. Replacing such connections would fill the server's `max_connections`.
+const SERVER_CHECK: &str = "SELECT pg_is_in_recovery(), EXISTS (
+    SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND usename = current_user
+        AND datname = current_database() AND state_change < now() - interval '5 s'),
+    current_setting('synchronous_commit') = 'off'";
+
+pub(super) struct Pool {
+    config: tokio_postgres::Config,
+    tls: MakeRustlsConnect,
+    begin_sql: &'static str,
+    response_timeout: Duration,
+    permits: Arc<Semaphore>,
+    idle_connections: Mutex<Vec<(Connection, Instant)>>,
+    /// Held while a connection opens, so that at most one has not passed [`SERVER_CHECK`].
+    opening_lock: tokio::sync::Mutex<()>,
+}
+
+/// A connection in use. When it is dropped, its transaction is rolled back.
+pub(super) struct Lease {
+    pool: Arc<Pool>,
+    slot: Option<(Connection, OwnedSemaphorePermit)>,
+    is_in_transaction: AtomicBool,
+    is_broken: AtomicBool,
+}
+
+struct Connection {
+    client: Client,
+    _task: AbortOnDropHandle<()>,
+}
+
+type Parameter<'a> = (&'a (dyn ToSql + Sync), Type);
+
+impl Pool {
+    /// Returns a pool that occupies at most `size` of the server's connections.
+    pub fn new(url: &str, size: usize) -> anyhow::Result<Self> {
+        anyhow::ensure!(size >= 2, "databasePoolSize must be at least 2");
+        let (config, tls) = parse_url(url)?;
+        Ok(Self {
+            config,
+            tls,
+            begin_sql: BEGIN,
+            response_timeout: RESPONSE_TIMEOUT,
+            // One is left for `SERVER_CHECK`, while the processes of all others still wait.
+            permits: Arc::new(Semaphore::new(size - 1)),
+            idle_connections: Mutex::default(),
+            opening_lock: Default::default(),
+        })
+    }
+
+    /// Returns a pool whose statements may take any time.
+    pub fn new_for_migration(url: &str) -> anyhow::Result<Self> {
+        let pool = Self::new(url, 2)?;
+        Ok(Self { begin_sql: BEGIN_MIGRATION, response_timeout: Duration::MAX, ..pool })
+    }
+
+    pub async fn begin(self: &Arc<Self>) -> Result<Lease> {
+        let lease = self.acquire().await?;
+        lease.run_script(self.begin_sql).await?;
+        Ok(lease)
+    }
+
+    pub async fn run(self: &Arc<Self>, sql: &str, parameters: &[Value]) -> Result<Output> {
+        self.run_pipelined(self.begin_sql, sql, parameters.iter().map(encode).collect()).await
+    }
+
+    /// Runs `sql` once, with an array for each column of `inputs`. The last column of its result
+    /// is the input's index, from 1.
+    pub async fn run_batch(
+        self: &Arc<Self>,
+        sql: &str,
+        inputs: &[Vec<Value>],
+    ) -> Result<Vec<Option<Row>>> {
+        let column_count = inputs.first().map_or(0, Vec::len);
+        let arrays: Vec<_> = (0..column_count).map(|index| collect_array(inputs, index)).collect();
+        let parameters = arrays.iter().map(|(array, kind)| (&**array as _, kind.clone())).collect();
+        let begin_sql = if inputs.len() > 1 { BEGIN_BATCH } else { self.begin_sql };
+        let mut rows = vec![None; inputs.len()];
+        for row in self.run_pipelined(begin_sql, sql, parameters).await?.rows {
+            let number = row.values.last().and_then(i64::from_value).unwrap_or(0);
+            let slot = rows.get_mut((number as usize).wrapping_sub(1));
+            *slot.ok_or_else(|| fail("a batch's last column is no index of an input"))? = Some(row);
+        }
+        Ok(rows)
+    }
+
+    /// Runs one statement in its own transaction, in one round trip.
+    async fn run_pipelined(
+        self: &Arc<Self>,
+        begin_sql: &str,
+        sql: &str,
+        parameters: Vec<Parameter<'_>>,
+    ) -> Result<Output> {
+        let lease = self.acquire().await?;
+        let client = lease.get_client();
+        // Each future sends its request when it is first polled, and `join3` polls them in order.
+        let requests = futures::future::join3(
+            client.batch_execute(begin_sql),
+            fetch_output(client, sql, parameters),
+            client.batch_execute("COMMIT"),
+        );
+        let result = async {
+            let (begin_result, output, commit_result) = requests.await;
+            lease.is_in_transaction.store(commit_result.is_err(), Ordering::Relaxed);
+            begin_result.and(output).and_then(|output| commit_result.map(|()| output))
+        };
+        lease.wait_for(result).await
+    }
+
+    async fn acquire(self: &Arc<Self>) -> Result<Lease> {
+        let acquisition = async {
+            let permit = Arc::clone(&self.permits).acquire_owned().await;
+            let permit = permit.expect("the semaphore is never closed");
+            if let Some(connection) = self.take_idle_connection() {
+                return Ok((connection, permit));
+            }
+            let _guard = self.opening_lock.lock().await;
+            match self.take_idle_connection() {
+                Some(connection) => Ok((connection, permit)),
+                None => Ok((self.open_connection().await?, permit)),
+            }
+        };
+        let slot: Result<_> = (timeout(ACQUISITION_TIMEOUT, acquisition).await)
+            .map_err(|_| fail("no PostgreSQL connection was available within 5 s"))?;
+        Ok(Lease {
+            pool: Arc::clone(self),
+            slot: Some(slot?),
+            is_in_transaction: AtomicBool::new(true),
+            is_broken: AtomicBool::new(false),
+        })
+    }
+
+    fn take_idle_connection(&self) -> Option<Connection> {
+        let mut connections = self.idle_connections.lock();
+        connections.retain(|(connection, release_time)| {
+            !connection.client.is_closed() && release_time.elapsed() < MAX_IDLE_DURATION
+        });
+        connections.pop().map(|(connection, _)| connection)
+    }
+
+    async fn open_connection(&self) -> Result<Connection> {
+        let (client, mut driver) = self.config.connect(self.tls.clone()).await?;
+        let task = tokio::spawn(async move {
+            while let Some(Ok(message)) = poll_fn(|context| driver.poll_message(context)).await {
+                if is_unreplicated_commit(&message) {
+                    return;
+                }
+            }
+        });
+        let connection = Connection { client, _task: AbortOnDropHandle::new(task) };
+        let row = connection.client.query_typed_one(SERVER_CHECK, &[]).await?;
+        if row.try_get(0)? {
+            Err(fail("the PostgreSQL server is a standby"))
+        } else if row.try_get(1)? {
+            Err(fail("PostgreSQL's commits are waiting for a synchronous standby"))
+        } else if row.try_get(2)? {
+            Err(fail(
+                "PostgreSQL has synchronous_commit = off, with which a crash undoes acknowledged \
+                 logouts. Run ALTER ROLE ... SET synchronous_commit = on.",
+            ))
+        } else {
+            Ok(connection)
+        }
+    }
+
+    fn release(&self, connection: Connection) {
+        self.idle_connections.lock().push((connection, Instant::now()));
+    }
+}
+
+impl Lease {
+    pub async fn run(&self, sql: &str, parameters: &[Value]) -> Result<Output> {
+        let parameters = parameters.iter().map(encode).collect();
+        self.wait_for(fetch_output(self.get_client(), sql, parameters)).await
+    }
+
+    pub async fn run_script(&self, script: &str) -> Result<()> {
+        self.wait_for(self.get_client().batch_execute(script)).await
+    }
+
+    pub async fn commit(&self) -> Result<()> {
+        // After a failed statement, `COMMIT` alone would roll back and report success.
+        self.run_script("SELECT; COMMIT").await?;
+        self.is_in_transaction.store(false, Ordering::Relaxed);
+        Ok(())
+    }
+
+    fn get_client(&self) -> &Client {
+        &self.slot.as_ref().expect("only `drop` empties it").0.client
+    }
+
+    async fn wait_for<T>(
+        &self,
+        response: impl Future<Output = Result<T, tokio_postgres::Error>>,
+    ) -> Result<T> {
+        let error = match timeout(self.pool.response_timeout, response).await {
+            Ok(Ok(value)) => return Ok(value),
+            Ok(Err(error)) if error.code() != Some(&SqlState::READ_ONLY_SQL_TRANSACTION) => {
+                return Err(error.into());
+            }
+            Ok(Err(error)) => error.into(),
+            Err(_) => fail("PostgreSQL sent no response within 10 s"),
+        };
+        // After a switchover, only new connections lead to the primary.
+        self.is_broken.store(true, Ordering::Relaxed);
+        self.pool.idle_connections.lock().clear();
+        Err(error)
+    }
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        let Some((connection, permit)) = self.slot.take() else { return };
+        if *self.is_broken.get_mut() {
+            return;
+        }
+        if !*self.is_in_transaction.get_mut() {
+            return self.pool.release(connection);
+        }
+        let (pool, runtime) = (Arc::clone(&self.pool), tokio::runtime::Handle::try_current());
+        // A cancelled call's statement may still be running, so the permit stays taken.
+        let roll_back = async move {
+            let rollback = connection.client.batch_execute("ROLLBACK");
+            if matches!(timeout(RESPONSE_TIMEOUT, rollback).await, Ok(Ok(()))) {
+                pool.release(connection);
+            }
+            drop(permit);
+        };
+        drop(runtime.map(|runtime| runtime.spawn(roll_back)));
+    }
+}
+
+impl From<tokio_postgres::Error> for DatabaseError {
+    fn from(error: tokio_postgres::Error) -> Self {
+        match (error.as_db_error(), error.source()) {
+            (Some(error), _) => Self::Rejected {
+                code: error.code().code().to_owned(),
+                message: error.message().to_owned(),
+            },
+            (None, Some(cause)) => Self::Failed(format!("PostgreSQL: {error}: {cause}")),
+            (None, None) => Self::Failed(format!("PostgreSQL: {error}")),
+        }
+    }
+}
+
+/// If its wait for the standby is cancelled, a commit warns and then reports success. Closing the
+/// connection at the warning makes it fail.
+fn is_unreplicated_commit(message: &AsyncMessage) -> bool {
+    matches!(message, AsyncMessage::Notice(notice) if notice.routine() == Some("SyncRepWaitForLSN"))
+}
+
+fn fail(message: &str) -> DatabaseError {
+    DatabaseError::Failed(message.to_owned())
+}
+
+async fn fetch_output(
+    client: &Client,
+    sql: &str,
+    parameters: Vec<Parameter<'_>>,
+) -> Result<Output, tokio_postgres::Error> {
+    let mut stream = pin!(client.query_typed_raw(sql, parameters).await?);
+    let (mut rows, mut names) = (Vec::new(), None::<Arc<[String]>>);
+    while let Some(row) = stream.try_next().await? {
+        let list_names = || row.columns().iter().map(|column| column.name().to_owned()).collect();
+        let column_names = Arc::clone(names.get_or_insert_with(list_names));
+        let values = (0..row.len()).map(|index| decode(&row, index)).collect::<Result<_, _>>()?;
+        rows.push(Row { column_names, values });
+    }
+    Ok(Output { rows, changed_count: stream.rows_affected().unwrap_or(0) })
+}
+
+fn encode(value: &Value) -> Parameter<'_> {
+    match value {
+        Value::Integer(integer) => (integer, Type::INT8),
+        Value::Text(text) => (text, Type::TEXT),
+        Value::Bytes(bytes) => (bytes, Type::BYTEA),
+        Value::TextArray(texts) => (texts, Type::TEXT_ARRAY),
+    }
+}
+
+/// Returns the column `index` of `inputs`, which all have the same types.
+fn collect_array(inputs: &[Vec<Value>], index: usize) -> (Box<dyn ToSql + Send + Sync + '_>, Type) {
+    macro_rules! collect {
+        ($variant:ident) => {{
+            let elements = inputs.iter().map(|input| match &input[index] {
+                Value::$variant(element) => element.as_ref(),
+                _ => None,
+            });
+            Box::new(elements.collect::<Vec<_>>())
+        }};
+    }
+    match inputs[0][index] {
+        Value::Integer(_) => (collect!(Integer), Type::INT8_ARRAY),
+        Value::Bytes(_) => (collect!(Bytes), Type::BYTEA_ARRAY),
+        Value::Text(_) | Value::TextArray(_) => (collect!(Text), Type::TEXT_ARRAY),
+    }
+}
+
+fn decode(row: &tokio_postgres::Row, index: usize) -> Result<Value, tokio_postgres::Error> {
+    Ok(match *row.columns()[index].type_() {
+        Type::BOOL => row.try_get::<_, Option<bool>>(index)?.into(),
+        Type::INT4 => row.try_get::<_, Option<i32>>(index)?.into(),
+        Type::INT8 => row.try_get::<_, Option<i64>>(index)?.into(),
+        Type::FLOAT8 => row.try_get::<_, Option<f64>>(index)?.map(|time| time as i64).into(),
+        Type::BYTEA => row.try_get::<_, Option<Vec<u8>>>(index)?.into(),
+        _ => row.try_get::<_, Option<String>>(index)?.into(),
+    })
+}

@@ -1,0 +1,66 @@
+//! A `postgres://` URL, with the TLS parameters that tokio-postgres leaves to its caller.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use anyhow::{Context as _, bail};
+use tokio_postgres::Config;
+use tokio_postgres::config::{SslMode, TargetSessionAttrs};
+use tokio_postgres_rustls::MakeRustlsConnect;
+
+use super::tls::{TlsOptions, build_tls_config};
+
+const TLS_PARAMETERS: [&str; 4] = ["sslmode", "sslrootcert", "sslcert", "sslkey"];
+
+/// Every `sslmode` but `disable` and `no-verify` requires a valid certificate for the host.
+/// `PGUSER`, `PGPASSWORD`, `PGDATABASE` and `PGSSLMODE` supply what the URL omits.
+pub(super) fn parse_url(url: &str) -> anyhow::Result<(Config, MakeRustlsConnect)> {
+    let (base, query) = url.split_once('?').unwrap_or((url, ""));
+    let (tls_parameters, others): (HashMap<_, _>, _) =
+        url::form_urlencoded::parse(query.as_bytes())
+            .partition(|(name, _)| TLS_PARAMETERS.contains(&&**name));
+    let encode =
+        |text| percent_encoding::utf8_percent_encode(text, percent_encoding::NON_ALPHANUMERIC);
+    let query: Vec<_> =
+        others.iter().map(|(name, value)| format!("{name}={}", encode(value))).collect();
+    let mut config: Config = (format!("{base}?{}", query.join("&")).parse())
+        .context("the URL in `database` is invalid")?;
+
+    let read_variable = |name| std::env::var(name).ok();
+    if let (None, Some(user)) = (config.get_user(), read_variable("PGUSER")) {
+        config.user(user);
+    }
+    if let (None, Some(password)) = (config.get_password(), read_variable("PGPASSWORD")) {
+        config.password(password);
+    }
+    if let (None, Some(name)) = (config.get_dbname(), read_variable("PGDATABASE")) {
+        config.dbname(name);
+    }
+    if config.get_application_name().is_none() {
+        config.application_name("splitpass-login");
+    }
+    if config.get_hosts().len() > 1 {
+        config.target_session_attrs(TargetSessionAttrs::ReadWrite);
+        if config.get_connect_timeout().is_none() {
+            config.connect_timeout(Duration::from_secs(2));
+        }
+    }
+    // A migration's statements have no timeout, so only this notices a server that has vanished.
+    config.keepalives_idle(Duration::from_secs(10)).keepalives_interval(Duration::from_secs(5));
+
+    let get_parameter = |name: &str| tls_parameters.get(name).map(|value| value.to_string());
+    let mode = get_parameter("sslmode").or_else(|| read_variable("PGSSLMODE"));
+    let has_tls = match mode.as_deref() {
+        None => !tls_parameters.is_empty(),
+        Some("disable") => false,
+        Some("prefer" | "require" | "verify-ca" | "verify-full" | "no-verify") => true,
+        Some(mode) => bail!("the URL in `database` has the unknown sslmode {mode:?}"),
+    };
+    config.ssl_mode(if has_tls { SslMode::Require } else { SslMode::Disable });
+    let tls = build_tls_config(&TlsOptions {
+        is_verified: has_tls && mode.as_deref() != Some("no-verify"),
+        root_file: get_parameter("sslrootcert").filter(|path| path != "system"),
+        identity_files: get_parameter("sslcert").zip(get_parameter("sslkey")),
+    });
+    Ok((config, MakeRustlsConnect::new(tls.context("cannot set up TLS for `database`")?)))
+}
