@@ -131,6 +131,18 @@ impl LegacyAccounts {
         }
     }
 
+    /// Records the moves of those of `row_keys` that are pending, and erases their salts. It blocks.
+    #[doc(hidden)]
+    pub fn erase_salts(&self, row_keys: &[RowKey]) -> Result<(), Error> {
+        let (mut table, mut entries) = (self.table.lock(), Vec::new());
+        for row_key in row_keys {
+            if let Some(Entry::Pending(..)) = table.get_entry(row_key)? {
+                entries.push((*row_key, Entry::Moved));
+            }
+        }
+        if entries.is_empty() { Ok(()) } else { table.write_entries(&entries) }
+    }
+
     pub(crate) async fn is_password_correct(
         &self,
         row_key: &RowKey,

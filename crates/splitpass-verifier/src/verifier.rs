@@ -10,6 +10,7 @@ use splitpass_client_core::{PlatformRng, Username};
 use splitpass_crypto::Zeroizing;
 use splitpass_protocol::cluster::Settings;
 use splitpass_protocol::encoding::hash_with_domain;
+use splitpass_protocol::statement::Certified;
 
 use crate::challenge::{
     CHALLENGE_LIFETIME, ChallengeOrigin, StoredChallenge, VerifierId, build_challenge_nonce,
@@ -241,15 +242,17 @@ impl Verifier {
         &self,
         request: &LoginRequest,
         secrets: &[SymmetricKey],
-    ) -> Result<VerifiedSession, VerifyError> {
+    ) -> Result<Certified<SessionClaims>, VerifyError> {
         let Shared { client, id, .. } = &*self.0;
-        let claims = request.token.decode()?.statement;
-        request.check_claims(&claims)?;
+        let certified = request.token.decode()?;
+        let claims = &certified.statement;
+        request.check_claims(claims)?;
         let (key, origin) = DerivedChallenge::parse(claims.nonce, secrets)
             .map(|challenge| (challenge.derive_key(), challenge.read_origin(*id)))
             .filter(|(_, origin)| !origin.is_expired(*id, ClockReading::read(client)))
             .ok_or(VerifyError::UnknownChallenge)?;
-        Ok(self.check_login_with_timeout(request, claims.account, &key, Some(origin)).await?.0)
+        self.check_login_with_timeout(request, claims.account, &key, Some(origin)).await?;
+        Ok(certified)
     }
 
     /// Returns whether the operators' lease shows that the password of the login with `nonce` is

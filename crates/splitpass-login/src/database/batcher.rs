@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
-use super::{Backend, Database, DatabaseError, Result, Row, Value};
+use super::{Database, DatabaseError, Result, Row, Value};
 
 const MAX_BATCH_SIZE: usize = 256;
 const MAX_QUEUE_LENGTH: usize = 8192;
@@ -83,7 +83,7 @@ async fn serve_calls(
 ) {
     calls.sort_by(|(first, _), (second, _)| first.cmp(second));
     let (inputs, replies): (Vec<_>, Vec<_>) = calls.into_iter().unzip();
-    let result = run_batch(&database, query, &inputs).await;
+    let result = database.run_batch(query, &inputs).await;
     drop(permit);
     match result {
         Ok(rows) => {
@@ -92,24 +92,12 @@ async fn serve_calls(
         Err(error) if inputs.len() > 1 && may_be_caused_by_one_call(&error) => {
             let database = &database;
             let serve_call = |(input, reply): Call| async move {
-                let result = run_batch(database, query, &[input]).await;
+                let result = database.run_batch(query, &[input]).await;
                 drop(reply.send(result.map(|mut rows| rows.pop().flatten())));
             };
             futures::future::join_all(inputs.into_iter().zip(replies).map(serve_call)).await;
         }
         Err(error) => replies.into_iter().for_each(|reply| drop(reply.send(Err(error.clone())))),
-    }
-}
-
-async fn run_batch(
-    database: &Database,
-    query: BatchQuery,
-    inputs: &[Vec<Value>],
-) -> Result<Vec<Option<Row>>> {
-    match &database.0 {
-        Backend::Sqlite(connections) => connections.run_batch(query.sqlite, inputs.to_vec()).await,
-        Backend::Postgresql(pool) => pool.run_batch(query.postgresql, inputs).await,
-        _ => Err(DatabaseError::Failed("a batch cannot run in a transaction".to_owned())),
     }
 }
 

@@ -37,8 +37,8 @@ pub struct Transaction(Database);
 /// Why a statement failed. No variant holds a row or a parameter.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum DatabaseError {
-    /// PostgreSQL rejected the statement, which therefore had no effect.
-    #[error("PostgreSQL reports {code}: {message}")]
+    /// The database rejected the statement, which therefore had no effect.
+    #[error("the database reports {code}: {message}")]
     Rejected {
         /// The SQLSTATE.
         code: String,
@@ -52,6 +52,8 @@ pub enum DatabaseError {
     #[error("{0}")]
     Failed(String),
 }
+
+const UNIQUE_VIOLATION: &str = "23505";
 
 type Result<T, E = DatabaseError> = std::result::Result<T, E>;
 
@@ -111,6 +113,21 @@ impl Database {
         Ok(self.run(sql, parameters).await?.changed_count)
     }
 
+    /// Returns the row of `query` for each of `inputs`, which must not be empty. It is atomic.
+    pub async fn run_batch(
+        &self,
+        query: BatchQuery,
+        inputs: &[Vec<Value>],
+    ) -> Result<Vec<Option<Row>>> {
+        let BatchQuery { postgresql, sqlite } = query;
+        match &self.0 {
+            Backend::Sqlite(connections) => connections.run_batch(sqlite, inputs.to_vec()).await,
+            Backend::SqliteTransaction(it) => it.run_batch(sqlite, inputs.to_vec()).await,
+            Backend::Postgresql(pool) => pool.run_batch(postgresql, inputs).await,
+            Backend::PostgresqlTransaction(lease) => lease.run_batch(postgresql, inputs).await,
+        }
+    }
+
     /// Starts a transaction, in which each statement sees all earlier commits.
     pub async fn begin(&self) -> Result<Transaction> {
         Ok(Transaction(Self(match &self.0 {
@@ -155,7 +172,7 @@ impl Database {
         }))
     }
 
-    fn is_postgresql(&self) -> bool {
+    pub fn is_postgresql(&self) -> bool {
         matches!(self.0, Backend::Postgresql(_) | Backend::PostgresqlTransaction(_))
     }
 
@@ -203,6 +220,12 @@ impl Transaction {
             Backend::PostgresqlTransaction(lease) => lease.run_script(script).await,
             _ => unreachable!("`begin` creates every transaction"),
         }
+    }
+}
+
+impl DatabaseError {
+    pub fn is_unique_violation(&self) -> bool {
+        matches!(self, Self::Rejected { code, .. } if code == UNIQUE_VIOLATION)
     }
 }
 

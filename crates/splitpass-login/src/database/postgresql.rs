@@ -74,6 +74,7 @@ struct Connection {
 }
 
 type Parameter<'a> = (&'a (dyn ToSql + Sync), Type);
+type Array<'a> = (Box<dyn ToSql + Send + Sync + 'a>, Type);
 
 impl Pool {
     /// Returns a pool that occupies at most `size` of the server's connections.
@@ -115,17 +116,10 @@ impl Pool {
         sql: &str,
         inputs: &[Vec<Value>],
     ) -> Result<Vec<Option<Row>>> {
-        let column_count = inputs.first().map_or(0, Vec::len);
-        let arrays: Vec<_> = (0..column_count).map(|index| collect_array(inputs, index)).collect();
-        let parameters = arrays.iter().map(|(array, kind)| (&**array as _, kind.clone())).collect();
-        let begin_sql = if inputs.len() > 1 { BEGIN_BATCH } else { self.begin_sql };
-        let mut rows = vec![None; inputs.len()];
-        for row in self.run_pipelined(begin_sql, sql, parameters).await?.rows {
-            let number = row.values.last().and_then(i64::from_value).unwrap_or(0);
-            let slot = rows.get_mut((number as usize).wrapping_sub(1));
-            *slot.ok_or_else(|| fail("a batch's last column is no index of an input"))? = Some(row);
-        }
-        Ok(rows)
+        let (arrays, is_shared) = (collect_arrays(inputs), inputs.len() > 1);
+        let begin_sql = if is_shared { BEGIN_BATCH } else { self.begin_sql };
+        let output = self.run_pipelined(begin_sql, sql, encode_arrays(&arrays)).await?;
+        assign_rows(output, inputs.len())
     }
 
     /// Runs one statement in its own transaction, in one round trip.
@@ -216,6 +210,13 @@ impl Lease {
     pub async fn run(&self, sql: &str, parameters: &[Value]) -> Result<Output> {
         let parameters = parameters.iter().map(encode).collect();
         self.wait_for(fetch_output(self.get_client(), sql, parameters)).await
+    }
+
+    /// As [`Pool::run_batch`].
+    pub async fn run_batch(&self, sql: &str, inputs: &[Vec<Value>]) -> Result<Vec<Option<Row>>> {
+        let arrays = collect_arrays(inputs);
+        let output = fetch_output(self.get_client(), sql, encode_arrays(&arrays));
+        assign_rows(self.wait_for(output).await?, inputs.len())
     }
 
     pub async fn run_script(&self, script: &str) -> Result<()> {
@@ -322,8 +323,27 @@ fn encode(value: &Value) -> Parameter<'_> {
     }
 }
 
+/// Returns each input's row, whose last column is the input's index from 1.
+fn assign_rows(output: Output, input_count: usize) -> Result<Vec<Option<Row>>> {
+    let mut rows = vec![None; input_count];
+    for row in output.rows {
+        let number = row.values.last().and_then(i64::from_value).unwrap_or(0);
+        let slot = rows.get_mut((number as usize).wrapping_sub(1));
+        *slot.ok_or_else(|| fail("a batch's last column is no index of an input"))? = Some(row);
+    }
+    Ok(rows)
+}
+
+fn encode_arrays<'a>(arrays: &'a [Array<'_>]) -> Vec<Parameter<'a>> {
+    arrays.iter().map(|(array, kind)| (&**array as _, kind.clone())).collect()
+}
+
+fn collect_arrays(inputs: &[Vec<Value>]) -> Vec<Array<'_>> {
+    (0..inputs.first().map_or(0, Vec::len)).map(|index| collect_array(inputs, index)).collect()
+}
+
 /// Returns the column `index` of `inputs`, which all have the same types.
-fn collect_array(inputs: &[Vec<Value>], index: usize) -> (Box<dyn ToSql + Send + Sync + '_>, Type) {
+fn collect_array(inputs: &[Vec<Value>], index: usize) -> Array<'_> {
     macro_rules! collect {
         ($variant:ident) => {{
             let elements = inputs.iter().map(|input| match &input[index] {

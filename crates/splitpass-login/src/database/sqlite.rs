@@ -9,7 +9,7 @@ use rusqlite::types::{Value as SqliteValue, ValueRef};
 use rusqlite::{Connection, params_from_iter};
 use tokio::sync::{Mutex, OwnedMutexGuard, oneshot};
 
-use super::{DatabaseError, Output, Result, Row, Value};
+use super::{DatabaseError, Output, Result, Row, UNIQUE_VIOLATION, Value};
 
 const SETTINGS: &str = "PRAGMA busy_timeout = 5000; PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON; PRAGMA secure_delete = ON";
@@ -56,15 +56,11 @@ impl Connections {
         sql: &'static str,
         inputs: Vec<Vec<Value>>,
     ) -> Result<Vec<Option<Row>>> {
-        let job = move |session: &mut Session| {
-            let run = |input| Ok(session.run(sql, input)?.rows.into_iter().next());
-            inputs.into_iter().map(run).collect()
-        };
         if sql.trim_start().starts_with("SELECT") {
-            return self.reader.call(job).await;
+            return self.reader.call(move |session| session.run_each(sql, inputs)).await;
         }
         let transaction = self.begin().await?;
-        let rows = transaction.0.call(job).await?;
+        let rows = transaction.run_batch(sql, inputs).await?;
         transaction.run_script("COMMIT").await?;
         Ok(rows)
     }
@@ -79,6 +75,14 @@ impl Connections {
 impl Transaction {
     pub async fn run(&self, sql: &'static str, parameters: Vec<Value>) -> Result<Output> {
         self.0.call(move |session| session.run(sql, parameters)).await
+    }
+
+    pub async fn run_batch(
+        &self,
+        sql: &'static str,
+        inputs: Vec<Vec<Value>>,
+    ) -> Result<Vec<Option<Row>>> {
+        self.0.call(move |session| session.run_each(sql, inputs)).await
     }
 
     pub async fn run_script(&self, script: &'static str) -> Result<()> {
@@ -121,20 +125,33 @@ impl Worker {
     ) -> Result<T> {
         let (sender, receiver) = oneshot::channel();
         self.submit(|session| drop(sender.send(job(session))));
-        let result = receiver.await.map_err(|_| "its thread has ended".to_owned());
-        (result.and_then(|result| result.map_err(|error| error.to_string())))
-            .map_err(|reason| DatabaseError::Failed(format!("SQLite failed: {reason}")))
+        let result = receiver.await.map_err(|_| "SQLite's thread has ended".to_owned());
+        result.map_err(DatabaseError::Failed)?.map_err(|error| match error.sqlite_error() {
+            Some(cause) if cause.extended_code.get() == rusqlite::ffi::SQLITE_CONSTRAINT_UNIQUE => {
+                let code = UNIQUE_VIOLATION.to_owned();
+                DatabaseError::Rejected { code, message: error.to_string() }
+            }
+            _ => DatabaseError::Failed(format!("SQLite failed: {error}")),
+        })
     }
 }
 
 impl Session {
+    fn run_each(
+        &mut self,
+        sql: &'static str,
+        inputs: Vec<Vec<Value>>,
+    ) -> rusqlite::Result<Vec<Option<Row>>> {
+        inputs.into_iter().map(|input| Ok(self.run(sql, input)?.rows.into_iter().next())).collect()
+    }
+
     fn run(&mut self, sql: &'static str, parameters: Vec<Value>) -> rusqlite::Result<Output> {
         let translation = self.translations.entry(sql).or_insert_with(|| translate_sql(sql));
         let mut statement = self.connection.prepare_cached(translation)?;
         let mut cursor = statement.query(params_from_iter(parameters.into_iter().map(encode)))?;
         let (mut rows, mut names) = (Vec::new(), None::<Arc<[String]>>);
         while let Some(row) = cursor.next()? {
-            let list_names = || row.as_ref().column_names().into_iter().map(Into::into).collect();
+            let list_names = || row.as_ref().column_names().map(Into::into).collect();
             let column_names = Arc::clone(names.get_or_insert_with(list_names));
             let values = (0..column_names.len()).map(|index| row.get_ref(index).map(decode));
             rows.push(Row { values: values.collect::<Result<_, _>>()?, column_names });

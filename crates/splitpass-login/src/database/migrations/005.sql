@@ -37,6 +37,8 @@ CREATE TABLE new_grants (
     expiry_time bigint,
     -- The earliest time of the next attempt to send the logout notice.
     notice_time bigint NOT NULL DEFAULT 0,
+    -- Identifies the public client's refresh tokens that are still valid.
+    refresh_token_id bigint NOT NULL DEFAULT 0,
     notice_count integer NOT NULL DEFAULT 0,
     is_revoked integer NOT NULL DEFAULT 0,
     id identifier PRIMARY KEY,
@@ -45,9 +47,7 @@ CREATE TABLE new_grants (
     -- A copy of `session_id` for the logout notice.
     sid text NOT NULL,
     account_id text NOT NULL,
-    client_id text NOT NULL,
-    -- Identifies the public client's refresh tokens that are still valid.
-    refresh_id text NOT NULL DEFAULT ''
+    client_id text NOT NULL
 );
 INSERT INTO new_grants
     (expiry_time, notice_time, notice_count, is_revoked, id, session_id, sid, account_id, client_id)

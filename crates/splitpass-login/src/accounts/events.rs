@@ -1,0 +1,127 @@
+//! What has happened to each account, for support staff, the log and the metrics.
+
+use strum::{EnumIter, IntoEnumIterator as _};
+
+use super::store::create_uuid;
+use crate::database::{Database, DatabaseError, Transaction, params};
+use crate::metrics::{LabeledCounter, Metrics};
+use crate::time::get_time_ms;
+
+/// Per account and type. Anyone can cause failures, which must not fill the database.
+const MAX_FAILURE_COUNT: i64 = 100;
+
+/// Only the page learns the result of a login, so anyone can send a `Reported` failure.
+#[derive(Clone, Copy, Debug, EnumIter, PartialEq, strum::Display, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum EventType {
+    Login,
+    Logout,
+    ReportedWrongPassword,
+    ReportedThrottled,
+    ReportedUnavailable,
+    WrongLegacyPassword,
+    SuspendedLogin,
+    PasswordLinkRequested,
+    LoginLinkRequested,
+    AddressLinkRequested,
+    Registered,
+    PasswordChanged,
+    PasswordReset,
+    AddressChanged,
+    RecoveryCodeRequested,
+    SessionsEnded,
+    Suspended,
+    Resumed,
+    Deleted,
+}
+
+/// Each is listed with its own limit, so that a flood of failures hides no change.
+#[derive(Clone, Copy, EnumIter, PartialEq, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum EventCategory {
+    Logins,
+    Failures,
+    Links,
+    Changes,
+}
+
+pub struct Event {
+    pub time: i64,
+    pub kind: String,
+    pub source: String,
+}
+
+impl EventType {
+    fn get_category(self) -> EventCategory {
+        match self {
+            Self::Login | Self::Logout => EventCategory::Logins,
+            Self::ReportedWrongPassword
+            | Self::ReportedThrottled
+            | Self::ReportedUnavailable
+            | Self::WrongLegacyPassword
+            | Self::SuspendedLogin => EventCategory::Failures,
+            Self::PasswordLinkRequested | Self::LoginLinkRequested | Self::AddressLinkRequested => {
+                EventCategory::Links
+            }
+            _ => EventCategory::Changes,
+        }
+    }
+}
+
+pub(super) fn create_event_counter(metrics: &Metrics) -> LabeledCounter {
+    let help = "Logins, failures and changes of accounts";
+    metrics.create_counter("events", help, "type", EventType::iter().map(Into::into))
+}
+
+/// Stores nothing for a deleted account. Without `account_id`, it inserts a row and deletes it.
+pub(super) async fn store_event(
+    transaction: &Transaction,
+    account_id: Option<&str>,
+    kind: EventType,
+    source: &str,
+) -> Result<(), DatabaseError> {
+    let id = account_id.map_or_else(create_uuid, str::to_owned);
+    // The lock keeps a concurrent deletion of the account from missing the event.
+    transaction.acquire_shared_lock(&format!("events {id}")).await?;
+    let sql = "INSERT INTO events (account_id, time, type, source) SELECT $1, $2, $3, $4
+        WHERE (SELECT count(email) FROM accounts WHERE id = $1) = $5";
+    let parameters = params![&id, get_time_ms(), kind.to_string(), source, account_id.is_some()];
+    transaction.execute(sql, parameters).await?;
+    if account_id.is_none() || kind.get_category() == EventCategory::Failures {
+        let sql = "DELETE FROM events WHERE account_id = $1 AND type = $2 AND time <= (
+            SELECT time FROM events WHERE account_id = $1 AND type = $2
+            ORDER BY time DESC LIMIT 1 OFFSET $3)";
+        let kept_count = account_id.map_or(0, |_| MAX_FAILURE_COUNT);
+        transaction.execute(sql, params![id, kind.to_string(), kept_count]).await?;
+    }
+    Ok(())
+}
+
+pub(super) async fn delete_events(
+    transaction: &Transaction,
+    account_id: &str,
+) -> Result<(), DatabaseError> {
+    transaction.acquire_lock(&format!("events {account_id}")).await?;
+    let sql = "DELETE FROM events WHERE account_id = $1";
+    transaction.execute(sql, params![account_id]).await.map(drop)
+}
+
+/// Returns the newest `limit` events of `category` after `start_time`, the newest first.
+pub async fn list_events(
+    database: &Database,
+    account_id: &str,
+    category: EventCategory,
+    (start_time, limit): (i64, i64),
+) -> Result<Vec<Event>, DatabaseError> {
+    let kinds = EventType::iter().filter(|kind| kind.get_category() == category);
+    let kinds: Vec<_> = kinds.map(|kind| kind.to_string()).collect();
+    let sql = "SELECT time, type, source FROM (
+            SELECT time, type, source FROM events WHERE account_id = $1
+            UNION ALL
+            SELECT login_time, 'login', source FROM sessions
+            WHERE account_id = $1 AND is_event_pending = 1
+        ) AS history WHERE type = ANY($2) AND time > $3 ORDER BY time DESC LIMIT $4";
+    let rows = database.query(sql, params![account_id, kinds, start_time, limit]).await?;
+    (rows.iter().map(|row| Ok(Event { time: row.get(0)?, kind: row.get(1)?, source: row.get(2)? })))
+        .collect()
+}

@@ -1,0 +1,265 @@
+//! The accounts' database, and the transactions that change them.
+
+use std::ops::Deref;
+
+use tokio::sync::Notify;
+
+use super::account::Account;
+use super::events::{self, EventType};
+use super::sessions;
+use crate::database::{Database, DatabaseError, Store, Transaction, params};
+use crate::metrics::{LabeledCounter, Metrics};
+use crate::secrets::{compute_mac, encode_base64url};
+use crate::time::get_time_ms;
+
+/// How many of an address's usernames one query tests.
+const CANDIDATE_COUNT: usize = 8;
+/// The login that moves an imported user deletes the legacy account itself, with the user's key.
+const MIGRATION_CLEANUP_DELAY_MS: i64 = 60_000;
+
+type Result<T> = std::result::Result<T, DatabaseError>;
+
+/// What the service and the commands need to read and change accounts.
+pub struct AccountStore {
+    pub database: Database,
+    /// Notified when a message may have become due.
+    pub outbox_signal: Notify,
+    lookup_key: String,
+    event_counter: LabeledCounter,
+}
+
+/// Commits changes, events and messages together. It rolls back unless it is committed.
+///
+/// Its locks are taken in this order: the browser, the account, its sessions, its events.
+pub struct AccountTransaction<'a> {
+    pub store: &'a AccountStore,
+    /// Whether the sender should wake up after the commit.
+    pub has_message: bool,
+    transaction: Transaction,
+    /// That of the events: an IP address, or `support`.
+    source: String,
+    events: Vec<(Option<String>, EventType)>,
+}
+
+impl AccountStore {
+    pub fn new(database: Database, lookup_key: String, metrics: &Metrics) -> Self {
+        let event_counter = events::create_event_counter(metrics);
+        Self { database, outbox_signal: Notify::new(), lookup_key, event_counter }
+    }
+
+    pub async fn begin(&self, source: impl ToString) -> Result<AccountTransaction<'_>> {
+        let source = source.to_string();
+        let transaction = self.database.begin().await?;
+        Ok(AccountTransaction {
+            store: self,
+            has_message: false,
+            transaction,
+            source,
+            events: Vec::new(),
+        })
+    }
+
+    /// Returns the account of `email` and its username. For an unknown address, the username is the
+    /// one that a sign-up would get, so that neither the answer nor its change reveals an account.
+    pub async fn look_up(
+        &self,
+        database: &Database,
+        email: &str,
+    ) -> Result<(Option<Account>, String)> {
+        let mut indexes = 0..;
+        loop {
+            let indexes = indexes.by_ref().take(CANDIDATE_COUNT);
+            let mut candidates: Vec<_> =
+                indexes.map(|it| self.derive_username(email, it)).collect();
+            let sql = "SELECT * FROM accounts WHERE email = $1 OR username = ANY($2)";
+            for row in database.query(sql, params![email, candidates.clone()]).await? {
+                let username: String = row.get("username")?;
+                if let Some(account) = Account::from_row(&row)?.filter(|it| it.email == email) {
+                    return Ok((Some(account), username));
+                }
+                candidates.retain(|candidate| *candidate != username);
+            }
+            if let Some(username) = candidates.into_iter().next() {
+                return Ok((None, username));
+            }
+        }
+    }
+
+    /// An event describes something that has happened, so a failure to store it is only logged.
+    pub async fn record_event(&self, id: Option<&str>, kind: EventType, source: impl ToString) {
+        let result = async {
+            let mut transaction = self.begin(source).await?;
+            transaction.add_event(id, kind);
+            transaction.commit().await
+        };
+        if let Err(error) = result.await {
+            crate::log::log_error(&format!("cannot store the event {kind}"), &error.into());
+        }
+    }
+
+    /// Logs and counts an event that has been stored.
+    pub(super) fn report_event(&self, id: Option<&str>, kind: EventType, source: &str) {
+        let kind: &str = kind.into();
+        match id.map(|id| self.derive_pseudonym(id)) {
+            Some(pseudonym) => {
+                self.event_counter.increment(kind);
+                tracing::info!("type" = kind, pseudonym, source, "event");
+            }
+            None => tracing::info!(request = kind, source, "request without effect"),
+        }
+    }
+
+    pub fn derive_username(&self, email: &str, index: usize) -> String {
+        hex::encode(&self.compute_mac(&format!("username {index} {email}"))[..16])
+    }
+
+    /// Returns what stands for `id` in the log and after a deletion.
+    pub fn derive_pseudonym(&self, id: &str) -> String {
+        hex::encode(&self.compute_mac(&format!("pseudonym {id}"))[..16])
+    }
+
+    /// Every attempt to send a message has the same link, which a copy of the database does not reveal.
+    pub fn derive_link_token(&self, message_id: &str) -> String {
+        encode_base64url(self.compute_mac(&format!("link {message_id}")))
+    }
+
+    pub(super) fn compute_mac(&self, text: &str) -> [u8; 32] {
+        compute_mac(&self.lookup_key, text)
+    }
+}
+
+impl AccountTransaction<'_> {
+    /// Reads an account, which no other transaction can then change until this one ends.
+    pub async fn lock_by_id(&self, id: &str) -> Result<Option<Account>> {
+        Account::query(self, "SELECT * FROM accounts WHERE id = $1 FOR UPDATE", id).await
+    }
+
+    pub async fn lock_by_username(&self, username: &str) -> Result<Option<Account>> {
+        Account::query(self, "SELECT * FROM accounts WHERE username = $1 FOR UPDATE", username)
+            .await
+    }
+
+    pub async fn lock_by_email(&self, email: &str) -> Result<Option<Account>> {
+        Account::query(self, "SELECT * FROM accounts WHERE email = $1 FOR UPDATE", email).await
+    }
+
+    pub async fn find_or_create(&self, email: &str) -> Result<Account> {
+        loop {
+            let username = match self.store.look_up(self, email).await? {
+                (Some(account), _) => return Ok(account),
+                (None, username) => username,
+            };
+            let sql = "INSERT INTO accounts (id, email, username, is_email_verified)
+                VALUES ($1, $2, $3, 1) ON CONFLICT DO NOTHING";
+            self.execute(sql, params![create_uuid(), email, username]).await?;
+        }
+    }
+
+    /// Applies `change` to a locked account, and ends the sessions and links that it ends.
+    pub async fn update(
+        &self,
+        account: &mut Account,
+        change: impl FnOnce(&mut Account),
+    ) -> Result<()> {
+        let (old_email, old_epoch) = (account.email.clone(), account.session_epoch);
+        change(account);
+        let ends_sessions = account.session_epoch != old_epoch;
+        // A login locks no account, so the cleanup looks again for sessions of the old epoch.
+        let delay_ms = if account.has_legacy_account { MIGRATION_CLEANUP_DELAY_MS } else { 0 };
+        let cleanup_time = ends_sessions.then(|| get_time_ms() + delay_ms);
+        let sql = "UPDATE accounts SET email = $2, is_email_verified = $3, subject = $4,
+                generation = $5, is_suspended = $6, is_link_required = $7, is_reset_guarded = $8,
+                is_change_pending = $9, session_epoch = $10, link_epoch = $11, logout_time = $12,
+                code_serial = $13, requested_code_serial = $14, saved_code_serial = $15,
+                cleanup_time = coalesce($16, cleanup_time)
+            WHERE id = $1";
+        let parameters = params![
+            &account.id,
+            &account.email,
+            account.is_email_verified,
+            account.subject.as_ref(),
+            account.generation,
+            account.is_suspended,
+            account.is_link_required,
+            account.is_reset_guarded,
+            account.is_change_pending,
+            account.session_epoch,
+            account.link_epoch,
+            account.logout_time,
+            account.codes.created,
+            account.codes.requested,
+            account.codes.saved,
+            cleanup_time,
+        ];
+        self.execute(sql, parameters).await?;
+        if ends_sessions {
+            sessions::end_account_sessions(self, &account.id, i64::MAX).await?;
+        }
+        if account.email != old_email {
+            self.delete_links(&old_email).await?;
+        }
+        Ok(())
+    }
+
+    /// Deletes a locked account with its sessions, links and events. The cleanup does the rest
+    /// after `cleanup_delay_ms`.
+    pub async fn delete(&self, account: &Account, cleanup_delay_ms: i64) -> Result<()> {
+        let sql = "UPDATE accounts SET email = NULL, cleanup_time = $2 WHERE id = $1";
+        self.execute(sql, params![&account.id, get_time_ms() + cleanup_delay_ms]).await?;
+        self.delete_links(&account.email).await?;
+        Store::new(self, "password-login").delete(&account.id).await?;
+        self.delete_history(&account.id).await
+    }
+
+    /// Deletes an unfinished sign-up of `email`, and returns whether that address is free.
+    pub async fn vacate_address(&self, email: &str) -> Result<bool> {
+        match self.lock_by_email(email).await? {
+            Some(account) if account.is_registered() || account.is_suspended => Ok(false),
+            Some(account) => self.delete(&account, 0).await.map(|()| true),
+            None => Ok(true),
+        }
+    }
+
+    /// Without `account_id`, the commit does the same work and keeps nothing. A commit delays other
+    /// requests, whose response times would otherwise show which addresses have an account.
+    pub fn add_event(&mut self, account_id: Option<&str>, kind: EventType) {
+        self.events.push((account_id.map(str::to_owned), kind));
+    }
+
+    pub async fn commit(self) -> Result<()> {
+        let Self { store, has_message, transaction, source, events } = self;
+        for (account_id, kind) in &events {
+            events::store_event(&transaction, account_id.as_deref(), *kind, &source).await?;
+        }
+        transaction.commit().await?;
+        for (account_id, kind) in events {
+            store.report_event(account_id.as_deref(), kind, &source);
+        }
+        if has_message {
+            store.outbox_signal.notify_one();
+        }
+        Ok(())
+    }
+
+    pub(super) async fn delete_history(&self, account_id: &str) -> Result<()> {
+        sessions::end_account_sessions(self, account_id, i64::MAX).await?;
+        events::delete_events(self, account_id).await
+    }
+
+    /// A sign-up link names no account, so no epoch can end it.
+    async fn delete_links(&self, email: &str) -> Result<()> {
+        Store::new(self, "link").delete_by_tags(&[email]).await
+    }
+}
+
+impl Deref for AccountTransaction<'_> {
+    type Target = Transaction;
+
+    fn deref(&self) -> &Transaction {
+        &self.transaction
+    }
+}
+
+pub fn create_uuid() -> String {
+    uuid::Builder::from_random_bytes(rand::random()).into_uuid().to_string()
+}

@@ -1,0 +1,70 @@
+//! What the API's requests and responses have in common.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{FromRequest, Request, State};
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use splitpass_client::{Digest, Token};
+
+use crate::accounts::{VerifiedLogin, find_address_problem, normalize_address};
+use crate::error::{ApiError, ErrorCode};
+use crate::service::Service;
+
+pub(super) type ServiceState = State<Arc<Service>>;
+pub(super) type Reply<T = Empty> = Result<Json<T>, ApiError>;
+
+/// A request's JSON.
+pub(super) struct Body<T>(pub T);
+
+#[derive(Serialize)]
+pub(super) struct Empty {}
+
+/// A login that the page has just made.
+#[derive(Deserialize)]
+pub(super) struct LoginProof {
+    username: String,
+    token: Token,
+    proof: Digest,
+}
+
+/// A link's token. The path that follows it is for the page.
+#[derive(Deserialize)]
+pub(super) struct LinkText(String);
+
+impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
+    type Rejection = ErrorCode;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, ErrorCode> {
+        let bytes = Bytes::from_request(request, state).await.ok();
+        let value = bytes.and_then(|bytes| serde_json::from_slice(&bytes).ok());
+        value.map(Self).ok_or(ErrorCode::InvalidRequest)
+    }
+}
+
+impl LoginProof {
+    pub async fn verify(self, service: &Service) -> Result<VerifiedLogin, ApiError> {
+        service.accounts.cluster.verify_login(self.username, self.token, self.proof).await
+    }
+}
+
+impl LinkText {
+    pub fn get_token(&self) -> &str {
+        self.0.split_once('/').map_or(&self.0, |(token, _)| token)
+    }
+}
+
+pub(super) fn parse_address(text: &str) -> Result<String, ErrorCode> {
+    normalize_address(text).ok_or(ErrorCode::InvalidAddress)
+}
+
+/// For an address that is about to get a message.
+pub(super) fn parse_recipient(text: &str) -> Result<String, ApiError> {
+    let address = parse_address(text)?;
+    match find_address_problem(&address) {
+        Some(problem) => Err(ApiError::new(ErrorCode::InvalidAddress).with_detail(problem)),
+        None => Ok(address),
+    }
+}
