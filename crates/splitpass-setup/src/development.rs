@@ -191,12 +191,23 @@ impl DevelopmentDirectory {
                 let path = self.get_config_path(operator, node.id);
                 let port = NodeConfig::load(&path)?.listen.client.port();
                 let address = SocketAddr::new(ip, port).to_string();
-                let mut table = parse_file(&path, Access::Public, str::parse)?;
-                merge_tables(&mut table, toml::toml! { listen.client = address });
-                write_file(&path, Access::Public, &table.to_string())?;
+                self.configure_node(operator, node.id, toml::toml! { listen.client = address })?;
             }
         }
         Ok(())
+    }
+
+    /// Sets the keys of `overrides` in one node's `node.toml`.
+    pub fn configure_node(
+        &self,
+        operator: OperatorIndex,
+        node: NodeId,
+        overrides: toml::Table,
+    ) -> Result<()> {
+        let path = self.get_config_path(operator, node);
+        let mut table = parse_file(&path, Access::Public, str::parse)?;
+        merge_tables(&mut table, overrides);
+        write_file(&path, Access::Public, &table.to_string())
     }
 
     /// Runs `operator upgrade` for all five operators without their nodes, unless the public

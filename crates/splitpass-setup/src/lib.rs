@@ -21,6 +21,6 @@ pub use backup::{BackupPassphrase, restore_keys};
 pub use directory::OperatorDirectory;
 pub use node_directory::{parse_node_address, parse_node_template};
 pub use ports::PortRange;
-pub use process::{NodeProcess, RelayProcess, terminate_at_end_of_input};
+pub use process::{NodeProcess, RelayProcess, fetch_page, terminate_at_end_of_input};
 pub use proposal::{CHANGE_TICKET_NOTICE, Proposal};
 pub use rustix::process::Signal;

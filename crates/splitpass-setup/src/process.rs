@@ -73,6 +73,11 @@ impl NodeProcess {
         self.child.id()
     }
 
+    /// Returns the file to which the process's output is appended.
+    pub fn get_log_path(&self) -> &Path {
+        &self.log_path
+    }
+
     /// Sends `signal`, unless the process has exited.
     pub fn send_signal(&mut self, signal: Signal) -> Result<()> {
         if self.child.try_wait()?.is_none() {
@@ -96,13 +101,7 @@ impl NodeProcess {
 
     /// Returns the whole HTTP response to `GET path` on the node's metrics port.
     pub fn fetch_page(&self, path: &str) -> Result<String> {
-        let mut stream =
-            TcpStream::connect(self.metrics_address.context("listen.metrics is not set")?)?;
-        stream.set_read_timeout(Some(Duration::from_secs(10)))?;
-        let request =
-            format!("GET {path} HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\r\n");
-        stream.write_all(request.as_bytes())?;
-        Ok(std::io::read_to_string(stream)?)
+        fetch_page(self.metrics_address.context("listen.metrics is not set")?, path)
     }
 
     /// Returns whether the node answers for all its partitions.
@@ -143,6 +142,15 @@ impl Drop for NodeProcess {
         let _ = self.child.kill();
         let _ = self.child.wait();
     }
+}
+
+/// Returns the whole HTTP response to `GET path` on the metrics port at `address`.
+pub fn fetch_page(address: SocketAddr, path: &str) -> Result<String> {
+    let mut stream = TcpStream::connect(address)?;
+    stream.set_read_timeout(Some(Duration::from_secs(10)))?;
+    let request = format!("GET {path} HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\r\n");
+    stream.write_all(request.as_bytes())?;
+    Ok(std::io::read_to_string(stream)?)
 }
 
 /// Sends SIGTERM to this process when its standard input ends.

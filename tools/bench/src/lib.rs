@@ -9,11 +9,13 @@ pub mod audit;
 pub mod chaos;
 pub mod check;
 mod cluster_file;
+pub mod hosts;
 pub mod load;
 pub mod preload;
 pub mod report;
 mod shard;
 pub mod stall;
+pub mod table;
 
 pub use accounts::AccountSet;
 pub use cluster_file::ClusterFile;

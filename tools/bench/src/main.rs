@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
-use splitpass_bench::{audit, chaos, check, load, preload, report, stall};
+use splitpass_bench::{audit, chaos, check, hosts, load, preload, report, stall, table};
 use splitpass_compare::node;
 
 /// Load generator and benchmarks for Splitpass.
@@ -19,6 +19,12 @@ enum Command {
     Load(Box<load::Arguments>),
     /// Combine the result files of the generators of one run.
     Merge(report::merge::Arguments),
+    /// Write the keys and the roles of a test cluster on a list of hosts.
+    Plan(hosts::plan::Arguments),
+    /// Play this host's role in one run of a workload. Start it on every host of the plan.
+    Run(Box<hosts::run::Arguments>),
+    /// Print where the time of a run went, from its hosts' records.
+    Table(table::Arguments),
     /// Stop and resume node processes as the reference scenario does.
     Stall(stall::Arguments),
     /// Run random operations on real processes under random faults, and check the history.
@@ -44,6 +50,9 @@ fn run_command(command: Command) -> Result<ExitCode> {
         Command::Preload(arguments) => preload::run(arguments).map(|()| ExitCode::SUCCESS),
         Command::Load(arguments) => load::run(*arguments),
         Command::Merge(arguments) => report::merge::run(arguments),
+        Command::Plan(arguments) => hosts::plan::run(&arguments).map(|()| ExitCode::SUCCESS),
+        Command::Run(arguments) => hosts::run::run(&arguments),
+        Command::Table(arguments) => table::run(&arguments),
         Command::Stall(arguments) => stall::run(&arguments).map(|()| ExitCode::SUCCESS),
         Command::Chaos(arguments) => chaos::run(arguments),
         Command::Audit(arguments) => audit::run(arguments),

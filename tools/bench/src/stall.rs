@@ -104,15 +104,27 @@ fn draw_faults(seed: u64, node_count: usize, duration_ms: u64) -> Vec<Fault> {
 
 /// Returns each time at which a node stops or resumes. It is stopped while any fault stops it.
 fn list_transitions(faults: &[Fault], node_count: usize) -> Vec<(u64, usize, bool)> {
-    let mut events = Vec::new();
+    let mut stops = Vec::new();
     for Fault { kind, node_index, time_ms } in faults {
         let length_ms = match kind {
             FaultKind::SlowHost => TIME_SLICE_MS,
             _ => time_ms.end - time_ms.start,
         };
         for start_ms in time_ms.clone().step_by(2 * length_ms as usize) {
-            events.extend([(start_ms, *node_index, 1), (start_ms + length_ms, *node_index, -1)]);
+            stops.push((*node_index, start_ms..start_ms + length_ms));
         }
+    }
+    merge_stops(stops, node_count)
+}
+
+/// Returns the times at which each node enters or leaves the union of its `stops`.
+pub(crate) fn merge_stops(
+    stops: Vec<(usize, Range<u64>)>,
+    node_count: usize,
+) -> Vec<(u64, usize, bool)> {
+    let mut events = Vec::new();
+    for (node_index, time_ms) in stops {
+        events.extend([(time_ms.start, node_index, 1), (time_ms.end, node_index, -1)]);
     }
     events.sort_unstable();
     let mut fault_counts = vec![0; node_count];

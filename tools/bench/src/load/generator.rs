@@ -20,6 +20,7 @@ use super::changes::ChangePool;
 use super::driver::{Clock, Driver, User};
 use super::meter::Meter;
 use super::operations::{CHANGING_IDS, Operations, Run};
+use super::ranges::AccountRanges;
 use super::schedule::Schedule;
 use super::selection::AccountSelector;
 use super::workload::Workload;
@@ -108,6 +109,7 @@ impl Generator {
         let operations = Operations {
             driver,
             selector,
+            ranges: AccountRanges::new(&cluster),
             preloaded_accounts,
             returning_users,
             unknown_accounts: AccountSet::generate(),

@@ -7,6 +7,7 @@ mod meter;
 mod network;
 mod operations;
 mod platform;
+mod ranges;
 mod relays;
 mod schedule;
 mod selection;
@@ -23,6 +24,7 @@ use anyhow::{Context, Result, ensure};
 
 pub use self::generator::Generator;
 pub(crate) use self::platform::create_platform;
+pub(crate) use self::workload::MAX_ACCOUNT_COUNT;
 pub use self::workload::{
     Botnet, Connections, Mix, Network, Popularity, Returning, Step, Transport, Workload,
 };

@@ -14,6 +14,7 @@ use super::changes::ChangePool;
 use super::driver::{Clock, Completion, Driver, User};
 use super::meter::{Meter, measure_rounds};
 use super::platform::Stretching;
+use super::ranges::AccountRanges;
 use super::selection::{AccountSelector, has_device_key};
 use crate::AccountSet;
 use crate::report::{Kind, Report, Sample};
@@ -30,6 +31,7 @@ const WRONG_PASSWORD: u64 = u64::MAX;
 pub(super) struct Operations {
     pub(super) driver: Driver,
     pub(super) selector: AccountSelector,
+    pub(super) ranges: AccountRanges,
     pub(super) preloaded_accounts: AccountSet,
     pub(super) unknown_accounts: AccountSet,
     pub(super) pool: Mutex<ChangePool>,
@@ -67,10 +69,12 @@ impl Run {
         )
         .await;
         let timing = Timing { due, start: Instant::now() };
-        if permit.is_err() {
-            return self.record_sample(kind, timing, None, "dropped");
-        }
         let Operations { driver, selector, pool, unknown_accounts, .. } = &self.operations;
+        if permit.is_err() {
+            // It counts as a failure in some range, too.
+            let user = self.create_keyless_user(selector.choose_uniform(&mut rand::rng()));
+            return self.record_user_sample(kind, timing, Some(&user), None, "dropped");
+        }
         let get_owner = |index| {
             let user = self.create_keyless_user(index);
             if has_device_key(index) { user.with_device_key() } else { user }
@@ -200,7 +204,13 @@ impl Run {
     ) -> Outcome {
         let verdict = classify_outcome(kind, operation.outcome);
         let latency = (verdict == Verdict::Expected).then(|| timing.due.elapsed());
-        self.record_sample(kind, timing, latency, get_result_name(operation.outcome));
+        self.record_user_sample(
+            kind,
+            timing,
+            Some(user),
+            latency,
+            get_result_name(operation.outcome),
+        );
         self.history.lock().push(operation);
         if verdict != Verdict::Expected {
             let time_s = (timing.due - self.clock.start).as_secs_f64();
@@ -222,10 +232,23 @@ impl Run {
         latency: Option<Duration>,
         result: &'static str,
     ) {
+        self.record_user_sample(kind, timing, None, latency, result);
+    }
+
+    fn record_user_sample(
+        &self,
+        kind: Kind,
+        timing: Timing,
+        user: Option<&User>,
+        latency: Option<Duration>,
+        result: &'static str,
+    ) {
+        let user = user.filter(|_| kind == Kind::Login);
+        let range = user.map(|user| self.operations.ranges.find_range(&user.get_username()));
         let scheduled_time = timing.due - self.clock.start;
         let lag = (kind != Kind::RevokedPasswordLogin).then(|| timing.start - timing.due);
         let rounds = latency.and_then(|_| measure_rounds(timing.start));
-        let sample = Sample { kind, scheduled_time, lag, latency, rounds, result };
+        let sample = Sample { kind, scheduled_time, lag, latency, rounds, range, result };
         self.report.lock().record_sample(sample);
     }
 }

@@ -7,6 +7,8 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use splitpass_protocol::OPERATOR_COUNT;
 
+/// A workload has fewer preloaded accounts than this.
+pub(crate) const MAX_ACCOUNT_COUNT: u64 = 1 << 40;
 /// The longest run: one day.
 const MAX_DURATION_S: u64 = 86_400;
 /// The highest rate of any kind of operation, per second.
@@ -286,7 +288,7 @@ impl Workload {
             .saturating_mul(generator_count)
             .saturating_add(popularity.busy_account_count);
         ensure!(
-            (minimum_count..1 << 40).contains(account_count),
+            (minimum_count..MAX_ACCOUNT_COUNT).contains(account_count),
             "account_count is {account_count}; the busy accounts, the botnet and \
              {generator_count} generators need at least {minimum_count}, and the maximum is 2^40"
         );

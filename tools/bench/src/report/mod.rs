@@ -17,9 +17,9 @@ use anyhow::{Context, Result, ensure};
 use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use splitpass_history::{History, Outage};
-use splitpass_protocol::OperatorIndex;
+use splitpass_history::History;
 
 pub use self::histogram::Histogram;
 pub use self::summary::{Latencies, PunctualSummary, Summary};
@@ -27,7 +27,7 @@ pub use self::traffic::{Packets, Traffic, TrafficPerOperation};
 use crate::Shard;
 use crate::load::Workload;
 
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 const MAX_JSON_BYTES: u64 = 1 << 30;
 /// The most messages that a report keeps of each sort.
 const MAX_EXAMPLE_COUNT: usize = 20;
@@ -42,6 +42,8 @@ pub struct Report {
     pub generators: Vec<GeneratorUsage>,
     /// The operations by kind.
     pub series: BTreeMap<Kind, Series>,
+    /// The latencies of [`Kind::Login`] for each second, by the first partition of a range of accounts.
+    pub logins_by_range: BTreeMap<u16, Vec<Histogram>>,
     /// For each second, how long after their scheduled times its operations began.
     pub scheduling_lag: Vec<Histogram>,
     /// For each second, what all operations sent in it. The last also has what they sent later.
@@ -130,6 +132,8 @@ pub struct Sample {
     /// From the start to Argon2id, and from its end to the expected result. A change's second
     /// duration includes its write. `None` for any other result, or without Argon2id.
     pub rounds: Option<[Duration; 2]>,
+    /// Its key in [`Report::logins_by_range`], if it has one.
+    pub range: Option<u16>,
     /// The name of the result.
     pub result: &'static str,
 }
@@ -142,6 +146,7 @@ impl Report {
             workload,
             generators: Vec::new(),
             series: BTreeMap::new(),
+            logins_by_range: BTreeMap::new(),
             scheduling_lag: Vec::new(),
             traffic: Vec::new(),
             wrong_result_count: 0,
@@ -154,8 +159,7 @@ impl Report {
     /// Reads the output of [`Self::save`].
     pub fn load(path: &Path) -> Result<Self> {
         let parse_file = || {
-            let json = GzDecoder::new(File::open(path)?).take(MAX_JSON_BYTES);
-            let report: Self = serde_json::from_reader(BufReader::new(json))?;
+            let report: Self = load_json(path)?;
             let version = report.format_version;
             ensure!(version == FORMAT_VERSION, "unknown format version {version}");
             report.workload.validate(1)?;
@@ -166,9 +170,7 @@ impl Report {
 
     /// Writes the report as gzip-compressed JSON.
     pub fn save(&self, file: File) -> Result<()> {
-        let mut encoder = GzEncoder::new(file, Compression::default());
-        encoder.write_all(&serde_json::to_vec(self)?)?;
-        Ok(encoder.try_finish()?)
+        save_json(self, file)
     }
 
     /// Adds one operation.
@@ -176,6 +178,10 @@ impl Report {
         let second = sample.scheduled_time.as_secs() as usize;
         if sample.lag.is_some() {
             get_or_extend(&mut self.scheduling_lag, second).record(sample.lag);
+        }
+        if let Some(range) = sample.range {
+            get_or_extend(self.logins_by_range.entry(range).or_default(), second)
+                .record(sample.latency);
         }
         let series = self.series.entry(sample.kind).or_default();
         get_or_extend(&mut series.latencies, second).record(sample.latency);
@@ -201,7 +207,7 @@ impl Report {
     /// A generator does not know which faults were injected, so it permits every refusal here. The
     /// refusals appear as failed operations with infinite latency.
     pub fn check_history(&mut self, mut history: History) {
-        history.outages = OperatorIndex::ALL.map(Outage::build_permanent).to_vec();
+        history.permit_all_refusals();
         self.history.merge(splitpass_history::check(&mut history));
     }
 
@@ -235,6 +241,9 @@ impl Report {
                 *series.results.entry(result).or_default() += count;
             }
         }
+        for (range, histograms) in other.logins_by_range {
+            merge_histograms(self.logins_by_range.entry(range).or_default(), &histograms);
+        }
         merge_histograms(&mut self.scheduling_lag, &other.scheduling_lag);
         for (second, traffic) in other.traffic.into_iter().enumerate() {
             let total = get_or_extend(&mut self.traffic, second);
@@ -259,6 +268,19 @@ impl Report {
     pub fn get_latencies(&self, kind: Kind) -> &[Histogram] {
         self.series.get(&kind).map_or(&[], |series| &series.latencies)
     }
+}
+
+/// Reads the output of [`save_json`].
+pub(crate) fn load_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let json = GzDecoder::new(File::open(path)?).take(MAX_JSON_BYTES);
+    Ok(serde_json::from_reader(BufReader::new(json))?)
+}
+
+/// Writes `value` as gzip-compressed JSON.
+pub(crate) fn save_json(value: &impl Serialize, file: File) -> Result<()> {
+    let mut encoder = GzEncoder::new(file, Compression::default());
+    encoder.write_all(&serde_json::to_vec(value)?)?;
+    Ok(encoder.try_finish()?)
 }
 
 fn get_or_extend<T: Default>(values: &mut Vec<T>, index: usize) -> &mut T {

@@ -219,14 +219,19 @@ impl Summary {
         writeln!(formatter, "{:<64}{}", "All operations", self.per_operation)
     }
 
-    /// Prints the figures, and returns failure if a result was wrong or a promise was violated.
+    /// Prints the figures, and returns [`Self::get_exit_code`].
     pub fn print(&self, as_json: bool) -> Result<ExitCode> {
         if as_json {
             println!("{}", serde_json::to_string(self)?);
         } else {
             print!("{self}");
         }
-        Ok(ExitCode::from(u8::from(self.wrong_result_count + self.violation_count > 0)))
+        Ok(self.get_exit_code())
+    }
+
+    /// Returns failure if a result was wrong or a promise was violated.
+    pub fn get_exit_code(&self) -> ExitCode {
+        ExitCode::from(u8::from(self.wrong_result_count + self.violation_count > 0))
     }
 }
 

@@ -1,0 +1,135 @@
+//! The part of a generator's host.
+
+use std::fs::File;
+use std::path::Path;
+use std::process::{Command, ExitCode};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use splitpass_history::{History, Outcome};
+use splitpass_setup::files::read_cluster;
+
+use super::run::Participant;
+use super::{Host, HostRecord, Phase, Role};
+use crate::Shard;
+use crate::check::save_history;
+use crate::load::{Generator, MAX_ACCOUNT_COUNT, Workload};
+use crate::report::Summary;
+
+/// The wrong passwords that this host's earlier runs had tested, in its state directory.
+const GUESSES_FILE: &str = "guesses.jsonl";
+
+/// Runs this host's shard through all phases after [`Phase::Join`], and prints one line about it.
+pub(super) fn run(participant: &mut Participant) -> Result<ExitCode> {
+    let HostRecord { run, host, .. } = participant.record.clone();
+    let generators = run.iter_hosts(Role::Generator);
+    let shard = Shard {
+        index: generators.clone().take_while(|other| **other != host).count() as u32,
+        count: generators.count() as u32,
+    };
+    let cluster_path = participant.cluster_directory.get_cluster_path();
+    participant.end_phase(Phase::Start)?;
+    if run.has_preload {
+        preload_accounts(&cluster_path, &run.workload, shard)?;
+    }
+    participant.end_phase(Phase::Preload)?;
+
+    participant.measure_round_trips();
+    let mut workload = run.workload.clone();
+    if let relays @ [_, ..] = &run.list_relays(&host)[..] {
+        workload.relays = relays.iter().copied().map(build_relay_url).collect();
+    }
+    let generator =
+        Generator::prepare(Arc::new(read_cluster(&cluster_path)?), workload, shard, None)?;
+    let start_time = Duration::from_millis(participant.wait_for_start_signal()?);
+    let (mut report, mut history) = generator.run(SystemTime::UNIX_EPOCH + start_time)?;
+
+    carry_guesses_over(&mut history, &participant.state_directory.join(GUESSES_FILE))?;
+    report.check_history(history);
+    report.workload = run.workload;
+    let summary = Summary::compute(&report);
+    participant.record.report = Some(report);
+    let Summary { logins, wrong_result_count, violation_count, scheduling_lag, .. } = &summary;
+    println!(
+        "{} of {} logins ok, p50 {:.0} ms, p99 {:.0} ms, lag p99 {:.0} ms, {wrong_result_count} \
+         wrong, {violation_count} violations",
+        logins.ok_count,
+        logins.scheduled_count,
+        logins.p50_ms,
+        logins.p99_ms,
+        scheduling_lag.p99_ms
+    );
+    participant.end_phase(Phase::Load)?;
+    Ok(summary.get_exit_code())
+}
+
+pub(super) fn build_relay_url(relay: &Host) -> String {
+    format!("https://{}", relay.address)
+}
+
+/// Uses another process, so that the workload starts without the preload's memory and threads.
+fn preload_accounts(cluster_path: &Path, workload: &Workload, shard: Shard) -> Result<()> {
+    let mut command = Command::new(std::env::current_exe()?);
+    command.args(["preload", "--bulk", "--cluster"]).arg(cluster_path).args([
+        format!("--accounts={}", workload.account_count),
+        format!("--seed={}", workload.seed),
+        format!("--shard={shard}"),
+    ]);
+    let status = command.status().context("cannot run the preload")?;
+    ensure!(status.success(), "the preload failed ({status}); its standard error has the cause");
+    Ok(())
+}
+
+/// Adds the guesses in the file at `path` to `history`, and saves all guesses there.
+///
+/// The guess limit's window outlasts a run. Preloaded passwords never change, so nothing else that
+/// an earlier run did bears on this one's results.
+fn carry_guesses_over(history: &mut History, path: &Path) -> Result<()> {
+    if path.exists() {
+        let earlier = History::read_from(File::open(path)?)
+            .with_context(|| format!("cannot read {}", path.display()))?;
+        history.operations.extend(earlier.operations);
+    }
+    let last_end_us = history.operations.iter().map(|it| it.end_us).max().unwrap_or_default();
+    let window_us = u64::from(history.parameters.guess_window_s) * 1_000_000;
+    let operations = history.operations.iter().copied().filter(|operation| {
+        operation.outcome == Outcome::Rejected
+            && operation.account < MAX_ACCOUNT_COUNT
+            && operation.start_us + window_us > last_end_us
+    });
+    let guesses = History {
+        parameters: history.parameters,
+        operations: operations.collect(),
+        outages: Vec::new(),
+        partitions: Default::default(),
+    };
+    save_history(&guesses, path)
+}
+
+#[cfg(test)]
+mod tests {
+    use splitpass_history::{Action, Operation};
+    use splitpass_protocol::cluster::Settings;
+
+    use super::*;
+    use crate::report::Report;
+
+    #[test]
+    fn guesses_of_two_runs_within_one_window_count_together() {
+        let directory = tempfile::tempdir().unwrap();
+        let count_violations = |start_s: u64| {
+            let mut history = History::new(&Settings::default(), Some(0));
+            history.operations.extend((start_s..start_s + 12).map(|time_s| Operation {
+                outcome: Outcome::Rejected,
+                end_us: time_s * 1_000_000 + 1,
+                ..Operation::new(7, Action::Guess, time_s * 1_000_000)
+            }));
+            carry_guesses_over(&mut history, &directory.path().join(GUESSES_FILE)).unwrap();
+            let mut report = Report::new(Workload::default());
+            report.check_history(history);
+            report.history.count_violations().min(1)
+        };
+        assert_eq!([0, 4000, 4100].map(count_violations), [0, 0, 1]);
+    }
+}

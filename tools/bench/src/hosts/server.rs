@@ -1,0 +1,105 @@
+//! The part of a node's or a relay's host. The server lives as long as the run.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
+use std::process::{Command, ExitCode};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::Pid;
+use splitpass_protocol::NodeId;
+use splitpass_server::NodeConfig;
+use splitpass_setup::{NodeProcess, RelayProcess};
+
+use super::fault::inject_faults;
+use super::plan::RELAY_IDENTITY_FILE;
+use super::recorder::Recorder;
+use super::run::{Arguments, PHASE_TIMEOUT, Participant, select_listen_address};
+use super::{FaultKind, Phase, Role, sleep_until};
+
+/// A longer log is cut at its beginning.
+const MAX_LOG_BYTES: usize = 32 << 10;
+/// From the client port to the metrics port, as the cluster's setup assigns them to nodes.
+const METRICS_PORT_OFFSET: u16 = 2;
+
+/// Runs the server through all phases after [`Phase::Join`], and copies its log to `log_path`.
+pub(super) fn run(
+    participant: &mut Participant,
+    arguments: &Arguments,
+    node: NodeId,
+    log_path: &Path,
+) -> Result<ExitCode> {
+    let metrics_port = participant.record.host.address.port() + METRICS_PORT_OFFSET;
+    let mut process = start_process(participant, arguments, node, metrics_port)?;
+    let recorder =
+        Recorder::start_for_metrics(SocketAddr::from((Ipv4Addr::LOCALHOST, metrics_port)))?;
+    let result = supervise_process(participant, &mut process);
+    participant.record.metrics = recorder.finish();
+
+    let own_log_path = process.get_log_path().to_owned();
+    process.stop()?;
+    let log = std::fs::read(&own_log_path)?;
+    std::fs::write(log_path, &log[log.len().saturating_sub(MAX_LOG_BYTES)..])
+        .with_context(|| format!("cannot write {}", log_path.display()))?;
+    std::fs::remove_file(own_log_path)?;
+    result?;
+    println!("{} ran to the end", participant.record.host.role);
+    Ok(ExitCode::SUCCESS)
+}
+
+fn start_process(
+    participant: &Participant,
+    arguments: &Arguments,
+    node: NodeId,
+    metrics_port: u16,
+) -> Result<NodeProcess> {
+    let default_program = std::env::current_exe()?.with_file_name("splitpass");
+    let program = arguments.program.as_ref().unwrap_or(&default_program);
+    let (directory, host) = (&participant.cluster_directory, &participant.record.host);
+    let Role::Node(operator) = host.role else {
+        let identity_path = directory.0.join(RELAY_IDENTITY_FILE);
+        let mut command = directory.build_relay_command(program);
+        command
+            .arg("--certificate")
+            .arg(&identity_path)
+            .arg("--certificate-key")
+            .arg(&identity_path);
+        command.arg("--no-rate-limit").args(&arguments.relay_argument);
+        let (address, log_path) =
+            (select_listen_address(host.address), directory.0.join("relay.log"));
+        return Ok(RelayProcess::start(command, address, metrics_port, log_path)?.process);
+    };
+    let config_path = participant.copy_node(arguments, operator, node)?;
+    for overrides in &arguments.node_config {
+        directory.configure_node(operator, node, overrides.clone())?;
+    }
+    if !NodeConfig::load(&config_path)?.files.data_directory.exists() {
+        let mut command = Command::new(program);
+        let output = (command.args(["node", "init", "--config"]).arg(&config_path).output())
+            .with_context(|| format!("cannot run {}", program.display()))?;
+        let message = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "`splitpass node init` failed: {}", message.trim());
+    }
+    NodeProcess::start(Command::new(program), &config_path)
+}
+
+fn supervise_process(participant: &mut Participant, process: &mut NodeProcess) -> Result<()> {
+    process.wait_until_ready(PHASE_TIMEOUT)?;
+    participant.end_phase(Phase::Start)?;
+    participant.end_phase(Phase::Preload)?;
+    process.ensure_running()?;
+    if participant.record.host.role == Role::Relay {
+        participant.measure_round_trips();
+    }
+    let start_time_ms = participant.wait_for_start_signal()?;
+    let (run, host) = (&participant.record.run, &participant.record.host);
+    let process_id = Pid::from_raw(process.get_id() as i32).context("the process has no ID")?;
+    inject_faults(&run.faults, host, process_id, start_time_ms)?;
+    let is_killed = run.faults.iter().any(|it| it.kind == FaultKind::Kill && it.affects(host));
+    // The server stays up for the workload even if the coordinator's host is lost.
+    sleep_until(start_time_ms + run.workload.compute_duration().as_millis() as u64);
+    let result = participant.end_phase(Phase::Load);
+    if !is_killed {
+        process.ensure_running()?;
+    }
+    result.map(drop)
+}

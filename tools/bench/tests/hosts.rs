@@ -1,0 +1,117 @@
+//! `plan`, `run` and `table`, with every host on loopback.
+
+#![allow(clippy::unwrap_used)]
+
+use std::process::Command;
+
+use splitpass_testkit::{CommandOutput, PortRange, get_binary_path, run_command};
+use tempfile::TempDir;
+
+const WORKLOAD: &str = "--accounts 300 --seed 1 --rate 40 --change-rate 2 --timeout-ms 60000";
+
+struct TestPlan {
+    directory: TempDir,
+    ports: PortRange,
+    host_names: Vec<String>,
+}
+
+impl TestPlan {
+    fn new() -> Self {
+        let (directory, ports) = (TempDir::new().unwrap(), PortRange::reserve().unwrap());
+        let mut plan = Self { directory, ports, host_names: Vec::new() };
+        for operator in 1..=5 {
+            plan.append_host(&format!("a{operator}"), &format!("operator-{operator}"));
+            plan.append_host(&format!("b{operator}"), &format!("operator-{operator}"));
+        }
+        plan.append_host("g1", "generator west");
+        plan.write_plan().assert_success();
+        plan
+    }
+
+    fn append_host(&mut self, name: &str, role: &str) {
+        let path = self.directory.path().join("hosts");
+        let text = std::fs::read_to_string(&path).unwrap_or_default();
+        std::fs::write(path, format!("{text}{name} 127.0.0.1 {role}\n")).unwrap();
+        self.host_names.push(name.to_owned());
+    }
+
+    fn write_plan(&self) -> CommandOutput {
+        let port = self.ports.get_first_port();
+        self.run_bench(&format!("plan --hosts hosts --plan plan --partitions 8 --base-port {port}"))
+    }
+
+    fn run_bench(&self, arguments: &str) -> CommandOutput {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_splitpass-bench"));
+        run_command(command.args(arguments.split_whitespace()).current_dir(&self.directory), "")
+    }
+
+    /// Starts `run` for every host, and returns their outputs.
+    fn run_on_all_hosts(&self, arguments: &str) -> Vec<CommandOutput> {
+        let program = get_binary_path().display();
+        let paths = format!("--plan plan --state state --output output --program {program}");
+        let run_host = |name| self.run_bench(&format!("run {paths} --host {name} {arguments}"));
+        std::thread::scope(|scope| {
+            let threads = self.host_names.iter().map(|name| scope.spawn(move || run_host(name)));
+            threads.collect::<Vec<_>>().into_iter().map(|thread| thread.join().unwrap()).collect()
+        })
+    }
+
+    /// Runs the workload, and returns the output of `table`.
+    fn measure(&self, name: &str, arguments: &str) -> String {
+        for output in self.run_on_all_hosts(&format!("--name {name} {WORKLOAD} {arguments}")) {
+            output.assert_success();
+        }
+        let paths = self.host_names.iter().map(|host| format!("output/{name}.{host}.json.gz"));
+        let paths: Vec<_> =
+            paths.filter(|path| self.directory.path().join(path).exists()).collect();
+        self.run_bench(&format!("table {}", paths.join(" "))).assert_success().stdout
+    }
+}
+
+/// Returns the cells of the first row of `table` that begins with `title`.
+#[track_caller]
+fn find_row<'a>(table: &'a str, title: &str) -> Vec<&'a str> {
+    let line = table.lines().find(|line| line.starts_with(&format!("| {title} |")));
+    line.unwrap_or_else(|| panic!("no row {title:?} in {table}")).split(" | ").collect()
+}
+
+#[test]
+fn runs_share_one_preload_while_hosts_are_added_and_faults_hit_one_range() {
+    let mut plan = TestPlan::new();
+    let table = plan.measure("first", "--preload --duration 2");
+    assert_eq!(find_row(&table, "0-2")[3], "all");
+    assert!(table.contains("| A generator's part of the preload, s |"), "{table}");
+    assert!(!table.contains("without a record"), "{table}");
+    assert!(find_row(&table, "One sync: mean, ms")[1].parse::<f64>().is_ok(), "{table}");
+    if cfg!(target_os = "linux") {
+        assert!(find_row(&table, "Own processes")[3].parse::<f64>().unwrap() > 0.0, "{table}");
+    }
+
+    plan.append_host("g2", "generator east");
+    plan.append_host("r1", "relay east");
+    plan.write_plan().assert_success();
+    let table = plan.measure("relayed", "--duration 2 --transport relay");
+    assert_eq!(find_row(&table, "0-2")[3], "all");
+    assert_eq!([find_row(&table, "east")[2], find_row(&table, "west")[2]], ["all"; 2]);
+    assert!(table.contains("## Relays: the machines"), "{table}");
+
+    // The second range has no quorum until the end, so its first logins take over 2 s.
+    let table = plan.measure("paused", "--duration 4 --fault pause:operator-1,b2,b3:0-4");
+    let range = find_row(&table, "2, from partition 4");
+    let p99_ms: f64 = range[1].split("; ").nth(2).unwrap().parse().unwrap();
+    assert!(p99_ms > 2000.0, "{table}");
+    assert!(find_row(&table, "1, from partition 0")[1].starts_with("all; "), "{table}");
+
+    let mixed = "table output/first.g1.json.gz output/paused.g1.json.gz";
+    plan.run_bench(mixed).assert_error("different runs");
+    plan.append_host("c1", "operator-1");
+    plan.write_plan().assert_error("has other nodes");
+}
+
+#[test]
+fn node_that_cannot_start_ends_the_run_on_every_host() {
+    let arguments = format!("--name failed {WORKLOAD} --duration 1 --node-config misspelled=1");
+    for output in TestPlan::new().run_on_all_hosts(&arguments) {
+        output.assert_error("misspelled");
+    }
+}
