@@ -3,10 +3,6 @@
 use std::time::Duration;
 
 use futures::future::{BoxFuture, Either, FutureExt, RemoteHandle, ready, select};
-use splitpass_crypto::{
-    ChannelKeys, CryptoError, DecapsulationJob, SignJob, Signature, StartJob, StartOutput,
-    decapsulate_batch, evaluate_batch, sign_batch,
-};
 use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::{OperatorIndex, Timestamp};
@@ -68,21 +64,6 @@ pub trait Environment: Send + Sync + 'static {
     /// Returns whether the driver has an audit log, and so calls [`crate::Node::settle_audit_backlog`].
     fn has_audit_log(&self) -> bool {
         false
-    }
-
-    /// Derives one channel's keys. A driver overrides this to batch the jobs of concurrent requests.
-    fn decapsulate(&self, job: DecapsulationJob) -> BoxFuture<'static, Option<ChannelKeys>> {
-        Box::pin(ready(decapsulate_batch(&[job]).swap_remove(0)))
-    }
-
-    /// Computes one `KE2`. A driver overrides this to batch the jobs of concurrent requests.
-    fn evaluate(&self, job: StartJob) -> BoxFuture<'static, Result<StartOutput, CryptoError>> {
-        Box::pin(ready(evaluate_batch(&[job]).swap_remove(0)))
-    }
-
-    /// Signs one message. A driver overrides this to batch the jobs of concurrent requests.
-    fn sign(&self, job: SignJob) -> BoxFuture<'static, Signature> {
-        Box::pin(ready(sign_batch(&[job]).swap_remove(0)))
     }
 }
 

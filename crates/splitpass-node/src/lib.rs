@@ -14,10 +14,8 @@
 
 pub mod admission;
 mod audit_budget;
-mod endpoint;
 mod environment;
 mod expiring_map;
-mod ingress;
 mod lease;
 pub mod login;
 pub mod ownership;
@@ -25,6 +23,7 @@ mod pacer;
 pub mod paxos;
 mod peer;
 mod pending_resets;
+mod pipeline;
 pub mod records;
 pub mod repair;
 pub mod shares;
@@ -35,24 +34,19 @@ mod write_halves;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::Duration;
 
 use parking_lot::RwLock;
 use splitpass_protocol::cluster::{Cluster, OperatorKeys};
-use splitpass_protocol::message::{Refusal, Reply, Request, Response};
+use splitpass_protocol::message::{Refusal, Reply, Response};
 pub use splitpass_protocol::store::StoreOrigin;
 use splitpass_protocol::store::{Store, StoreError};
-use splitpass_protocol::transport::MAX_WRITE_HALF_BYTES;
 use splitpass_protocol::{NodeId, OperatorIndex};
 
 pub use self::environment::{AuditError, Environment, MAX_PEER_MESSAGE_BYTES, NetworkError};
-pub use self::ingress::{Ingress, Job, Responder};
 pub use self::pacer::yield_to_scheduler;
 pub use self::peer::{PeerError, PeerRequest, PeerRequestClass};
+pub use self::pipeline::{Ingress, Job, Responder};
 pub use self::stored_state::check_stored_state;
-
-/// How long a node waits for the owner to answer a forwarded request.
-const FORWARD_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What a node starts from.
 pub struct NodeParameters {
@@ -92,7 +86,7 @@ pub struct Node {
     ticket_caps: tickets::Caps,
     registrar_keys: tickets::RegistrarKeys,
     leases: lease::Leases,
-    endpoint: endpoint::State,
+    channels: pipeline::Channels,
     write_halves: write_halves::WriteHalves,
     login: login::State,
     paxos: paxos::State,
@@ -115,7 +109,7 @@ impl Node {
         let node = Arc::new(Self {
             ownership: ownership::State::load(&parameters)?,
             takeover: takeover::State::load(&parameters)?,
-            endpoint: endpoint::State::new(parameters.environment.get_max_login_count()),
+            channels: pipeline::Channels::new(parameters.environment.get_max_login_count()),
             leases: lease::Leases::new(),
             login: login::State::load(&parameters)?,
             paxos: paxos::State::load(&parameters)?,
@@ -140,16 +134,8 @@ impl Node {
         login::spawn_tasks(&node);
         paxos::spawn_tasks(&node);
         repair::spawn_tasks(&node);
-        node.environment.spawn(Box::pin(endpoint::expire_channels(Arc::clone(&node))));
+        node.environment.spawn(Box::pin(pipeline::expire_channels(Arc::clone(&node))));
         Ok(node)
-    }
-
-    /// Serves a client's request, or forwards it to the node that owns its account.
-    ///
-    /// The future may be dropped at any point.
-    pub async fn handle_request(self: &Arc<Self>, request: Request) -> Reply {
-        let result = self.route_request(request, Hop::Client).await;
-        self.build_reply(result)
     }
 
     /// Adds this node's time and the identity of its `cluster.json` to `result`.
@@ -182,95 +168,5 @@ impl Node {
     /// Called by the adoption rule: the account's instances before `next_instance` are decided.
     fn report_decision(&self, next_instance: splitpass_protocol::account::Instance) {
         self.paxos.complete_instances(next_instance);
-    }
-
-    /// Serves `request` here if this node serves its partition, and otherwise forwards it.
-    ///
-    /// A request goes to the shard map's owner. While that node copies the partition, it passes the
-    /// request on to the previous owner, which serves until it is fenced.
-    async fn route_request(
-        self: &Arc<Self>,
-        request: Request,
-        hop: Hop,
-    ) -> Result<Response, Refusal> {
-        let partition = request.get_account().map(|account| self.get_partition(&account));
-        let Some(partition) = partition.filter(|partition| !self.is_serving(*partition)) else {
-            return self.dispatch_request(request, hop).await;
-        };
-        let cluster = self.get_cluster();
-        let owner = cluster.get_owner(self.operator, partition);
-        let holder = self.get_holder(&cluster, self.operator, partition);
-        let (target, request) = if hop == Hop::Client && owner.id != self.id {
-            (owner, PeerRequest::Forward(Box::new(request)))
-        } else if holder.id != self.id && self.is_reachable(self.operator, holder.id) {
-            (holder, PeerRequest::ForwardToHolder(Box::new(request)))
-        } else {
-            return self.dispatch_request(request, hop).await;
-        };
-        let result =
-            Box::pin(self.call_node(self.operator, target, &request, FORWARD_TIMEOUT)).await;
-        result.map_err(|error| match error {
-            PeerError::Refused(refusal) => refusal,
-            _ => Refusal::NotReady(format!("forwarding to node {}: {error}", target.id.0)),
-        })
-    }
-
-    /// Serves a request that another node has forwarded, and that is not forwarded again.
-    async fn serve_request(self: &Arc<Self>, request: Request) -> Result<Response, Refusal> {
-        self.dispatch_request(request, Hop::Node).await
-    }
-
-    /// Each handler is boxed, so that a request allocates and copies only its own handler's state.
-    async fn dispatch_request(
-        self: &Arc<Self>,
-        request: Request,
-        hop: Hop,
-    ) -> Result<Response, Refusal> {
-        match request {
-            Request::Start(request) => Box::pin(login::start(self, request, false, hop)).await,
-            Request::Reserve(request) => Box::pin(login::start(self, request, true, hop)).await,
-            Request::Finish(request) => {
-                login::keep_signature(self, &request);
-                Box::pin(login::finish(self, request)).await
-            }
-            Request::Release { account, attempt } => login::release(self, account, attempt),
-            Request::Confirm(certified) => login::confirm(self, &certified),
-            Request::ProveAttempts { account, proofs } => {
-                Box::pin(login::prove_attempts(self, account, &proofs)).await
-            }
-            Request::CheckSession(certified) => {
-                Box::pin(login::check_session(self, &certified)).await
-            }
-            Request::Authorize(request) => Box::pin(paxos::authorize(self, request)).await,
-            Request::Write(request) => Box::pin(paxos::submit(self, *request)).await,
-            Request::WriteHalf(_) => Err(Refusal::InvalidRequest(format!(
-                "the halves are no write, or one exceeds {MAX_WRITE_HALF_BYTES} bytes"
-            ))),
-            Request::RevokeTickets { account, proof } => {
-                Box::pin(tickets::revocations::revoke_tickets(self, account, proof)).await
-            }
-            Request::GetCluster => {
-                Ok(Response::Cluster(Box::new(self.get_cluster().get_document().clone())))
-            }
-            Request::GetClusterUpdates(request) => {
-                Ok(Response::ClusterUpdates(self.get_cluster().build_updates_page(&request)))
-            }
-            Request::GetApplicationKey(audience) => Ok(Response::ApplicationKey(
-                self.get_cluster().get_settings().applications.get(&audience).copied(),
-            )),
-            Request::GetShareStatus => {
-                Ok(Response::ShareStatus { missing_percent: self.get_missing_percent() })
-            }
-            Request::GetSilentOperators(account) => {
-                let partition = self.get_partition(&account);
-                Ok(Response::SilentOperators(
-                    OperatorIndex::ALL.map(|it| self.is_silent(it, partition)),
-                ))
-            }
-            Request::GetStatus => Ok(Response::Status {
-                is_ready: self.can_join_quorum(),
-                version: env!("CARGO_PKG_VERSION").to_owned(),
-            }),
-        }
     }
 }

@@ -8,28 +8,16 @@ use futures::future::BoxFuture;
 use rand::Rng;
 use rand::rand_core::UnwrapErr;
 use rand::rngs::SysRng;
-use splitpass_crypto::{
-    ChannelKeys, CryptoError, DecapsulationJob, SignJob, Signature, StartJob, StartOutput,
-    decapsulate_batch, evaluate_batch, sign_batch,
-};
 use splitpass_node::{AuditError, Environment, NetworkError, PeerRequestClass};
 use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::{OperatorIndex, Timestamp};
 
 use crate::PeerClient;
 use crate::audit_log::AuditLog;
-use crate::batch::Batcher;
 use crate::padding::PaddingTimer;
 
 /// Exceeds the time to read a record from a solid-state disk. See `journal/fake-credential-timing.md`.
 const PADDED_DURATION: Duration = Duration::from_millis(1);
-
-thread_local! {
-    static DECAPSULATIONS: Batcher<DecapsulationJob, Option<ChannelKeys>> = Batcher::new(decapsulate_batch);
-    static EVALUATIONS: Batcher<StartJob, Result<StartOutput, CryptoError>> =
-        Batcher::new(evaluate_batch);
-    static SIGNATURES: Batcher<SignJob, Signature> = Batcher::new(sign_batch);
-}
 
 /// Timers and tasks belong to the runtime of the calling thread, so a request stays on its worker.
 pub(crate) struct SystemEnvironment {
@@ -105,17 +93,5 @@ impl Environment for SystemEnvironment {
 
     fn has_audit_log(&self) -> bool {
         true
-    }
-
-    fn decapsulate(&self, job: DecapsulationJob) -> BoxFuture<'static, Option<ChannelKeys>> {
-        DECAPSULATIONS.with(|batcher| batcher.submit(job))
-    }
-
-    fn evaluate(&self, job: StartJob) -> BoxFuture<'static, Result<StartOutput, CryptoError>> {
-        EVALUATIONS.with(|batcher| batcher.submit(job))
-    }
-
-    fn sign(&self, job: SignJob) -> BoxFuture<'static, Signature> {
-        SIGNATURES.with(|batcher| batcher.submit(job))
     }
 }

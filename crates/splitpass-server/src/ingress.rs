@@ -3,21 +3,33 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::FutureExt as _;
+use futures::future::{BoxFuture, ready};
 use splitpass_node::admission::{Admission, PacketResult, SourceClass};
-use splitpass_node::{Ingress, Job, Node, yield_to_scheduler};
+use splitpass_node::{Ingress, Job, Node};
 use splitpass_protocol::message::{Refusal, Reply, Request};
 use splitpass_protocol::transport::Hint;
 
 use crate::monitoring::RequestKind;
 use crate::server::Server;
+use crate::shutdown::InFlightRequest;
+use crate::sockets::ConnectionPermit;
 
 /// The most requests in progress, apart from those that complete an operation. They accumulate
 /// only while the disk or another node stalls.
 pub(crate) const MAX_NEW_REQUEST_COUNT: usize = 1 << 15;
-/// The turns of the run queue in which a start is evaluated: two for each batch, and one for a prefetch.
-const PASS_TURN_COUNT: usize = 5;
+
+/// A request in progress.
+pub(crate) struct RequestState {
+    kind: RequestKind,
+    start_time: Instant,
+    _in_flight: InFlightRequest,
+    _permit: Option<ConnectionPermit>,
+}
 
 impl Ingress for Server {
+    type RequestState = RequestState;
+
     fn get_node(&self) -> &Arc<Node> {
         &self.node
     }
@@ -38,21 +50,26 @@ impl Ingress for Server {
         self.metrics.record_request(request.into(), reply, Duration::ZERO);
     }
 
-    async fn serve_request(&self, request: Request) -> Result<Reply, Hint> {
-        use RequestKind::{Authorize, Confirm, Finish, Release, Start, Write};
-        let (kind, start_time) = (RequestKind::from(&request), Instant::now());
-        let _in_flight = self.shutdown.track_request();
+    fn begin_request(&self, request: &Request) -> Result<RequestState, Hint> {
+        use RequestKind::{Confirm, Finish, Release, Write};
+        let (kind, start_time) = (RequestKind::from(request), Instant::now());
         // These free guess budget or complete a write, which may wait for a lease.
         let _permit = (!matches!(kind, Finish | Release | Confirm | Write))
             .then(|| self.new_requests.try_acquire().ok_or(Hint::Overloaded))
             .transpose()?;
-        let reply = if matches!(kind, Start | Authorize) && !self.shutdown.admit_start() {
-            self.node.build_reply(Err(Refusal::NotReady("the node is shutting down".to_owned())))
-        } else {
-            self.node.handle_request(request).await
-        };
-        self.metrics.record_request(kind, &reply, start_time.elapsed());
-        Ok(reply)
+        Ok(RequestState { kind, start_time, _in_flight: self.shutdown.track_request(), _permit })
+    }
+
+    fn intercept_request(&self, request: &Request) -> Option<BoxFuture<'static, Reply>> {
+        let is_start = matches!(request.into(), RequestKind::Start | RequestKind::Authorize);
+        (is_start && !self.shutdown.admit_start()).then(|| {
+            let refusal = Refusal::NotReady("the node is shutting down".to_owned());
+            ready(self.node.build_reply(Err(refusal))).boxed()
+        })
+    }
+
+    fn end_request(&self, state: RequestState, reply: &Reply) {
+        self.metrics.record_request(state.kind, reply, state.start_time.elapsed());
     }
 }
 
@@ -61,13 +78,8 @@ pub(crate) async fn serve_queue(server: Arc<Server>, worker_index: usize) {
     loop {
         server.worker_wakeups[worker_index].notified().await;
         while server.run_pass(worker_index) {
-            // The worker must count as awake while it computes, so that new jobs go to another.
-            for _ in 0..PASS_TURN_COUNT {
-                yield_to_scheduler().await;
-                if server.admission.get_load().has_backlog {
-                    break;
-                }
-            }
+            // Unlike a task that wakes itself, this lets the runtime poll its sockets and timers.
+            tokio::task::yield_now().await;
         }
     }
 }

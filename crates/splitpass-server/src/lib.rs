@@ -7,7 +7,6 @@
 mod admin;
 mod anonymous_connections;
 mod audit_log;
-mod batch;
 mod check;
 mod cluster_watch;
 mod config;

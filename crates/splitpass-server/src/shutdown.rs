@@ -1,7 +1,8 @@
 //! Lets the logins and writes in progress finish before the node stops.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 /// How long requests in progress may outlast the grace period.
@@ -16,11 +17,14 @@ pub struct Shutdown {
     is_draining: AtomicBool,
     /// Milliseconds after `start_time`.
     grace_period_end_ms: AtomicU64,
-    in_flight_count: AtomicUsize,
+    /// Each request in progress holds a reference.
+    in_flight: Arc<()>,
 }
 
 /// One request that the node is serving.
-pub struct InFlightRequest<'a>(&'a Shutdown);
+pub struct InFlightRequest {
+    _reference: Arc<()>,
+}
 
 impl Shutdown {
     /// `grace_period` is how long after an admitted start its finish is awaited.
@@ -30,7 +34,7 @@ impl Shutdown {
             grace_period,
             is_draining: AtomicBool::new(false),
             grace_period_end_ms: AtomicU64::new(0),
-            in_flight_count: AtomicUsize::new(0),
+            in_flight: Arc::default(),
         }
     }
 
@@ -50,13 +54,12 @@ impl Shutdown {
     }
 
     /// Delays the end of [`Self::drain`] until the result is dropped.
-    pub fn track_request(&self) -> InFlightRequest<'_> {
-        self.in_flight_count.fetch_add(1, Relaxed);
-        InFlightRequest(self)
+    pub fn track_request(&self) -> InFlightRequest {
+        InFlightRequest { _reference: Arc::clone(&self.in_flight) }
     }
 
     pub(crate) fn get_in_flight_count(&self) -> usize {
-        self.in_flight_count.load(Relaxed)
+        Arc::strong_count(&self.in_flight) - 1
     }
 
     /// Refuses further starts, and completes when those admitted have had time to finish.
@@ -84,11 +87,5 @@ pub(crate) fn clean_up_within(timeout: Duration, clean_up: impl FnOnce() + Send 
     };
     if std::thread::Builder::new().name("clean-up".to_owned()).spawn(run).is_ok() {
         receiver.recv_timeout(timeout).ok();
-    }
-}
-
-impl Drop for InFlightRequest<'_> {
-    fn drop(&mut self) {
-        self.0.in_flight_count.fetch_sub(1, Relaxed);
     }
 }

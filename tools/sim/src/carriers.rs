@@ -13,16 +13,13 @@ use futures::{FutureExt as _, TryFutureExt as _};
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom as _;
 use splitpass_client_core::{Carrier, CarrierError, Carriers};
-use splitpass_node::Node;
-use splitpass_protocol::encoding::{decode, encode};
-use splitpass_protocol::message::{Reply, Request};
 use splitpass_protocol::transport::{
     Hint, MAX_DATAGRAM_BYTES, MAX_WRITE_DATAGRAM_BYTES, PACKET_PATH, PADDED_DATAGRAM_BYTES,
     ReplyBody, ReplyPacket, RequestPacket,
 };
 
 use crate::relay::HINTS;
-use crate::{Call, Host, Network, NodeName, ProcessId, RelayBehavior};
+use crate::{Host, Network, NodeName, ProcessId, RelayBehavior};
 
 /// A node drops a packet that has waited this long for it to resume.
 const MAX_QUEUE_DURATION: Duration = Duration::from_secs(1);
@@ -237,24 +234,17 @@ impl Network {
         if !self.cross_link(Host::Client, Host::Node(destination)).await {
             return Ok(None);
         }
-        let reply = match self.get_listener(destination) {
+        let reply = match self.get_ingress(destination) {
             None => Err(CarrierError(Self::CONNECTION_REFUSED.to_owned())),
-            Some((process, node)) => {
+            Some((process, ingress)) => {
                 let (sender, receiver) = oneshot::channel();
                 let (network, arrival_time) =
                     (Arc::clone(&self), self.scheduler.get_elapsed_time());
-                let ingress = self.get_ingress(destination, &node);
                 let handler = async move {
                     if network.scheduler.get_elapsed_time() > arrival_time + MAX_QUEUE_DURATION {
                         return drop(sender.send(None));
                     }
-                    let serve = async |request| {
-                        Ok(network.serve_request(destination, &node, request).await)
-                    };
-                    let reply = match ingress {
-                        Some(ingress) => ingress.handle_packet(carrier, packet).await,
-                        None => node.handle_packet(&packet, serve).await,
-                    };
+                    let reply = ingress.handle_packet(carrier, packet).await;
                     // The caller may have gone.
                     let _ = sender.send(reply);
                 };
@@ -265,23 +255,6 @@ impl Network {
         match self.cross_link(Host::Node(destination), Host::Client).await {
             true => reply,
             false => Ok(None),
-        }
-    }
-
-    /// Passes a request that `node` has opened to the interceptor, or else to `node` itself.
-    pub(crate) async fn serve_request(
-        self: &Arc<Self>,
-        destination: NodeName,
-        node: &Arc<Node>,
-        request: Request,
-    ) -> Reply {
-        if !self.has_interceptor() {
-            return node.handle_request(request).await;
-        }
-        let call = Call { source: Host::Client, destination, request: encode(&request) };
-        match self.send(call).await {
-            Ok(reply) => decode(&reply).expect("interceptors return a Reply"),
-            Err(_) => pending().await,
         }
     }
 

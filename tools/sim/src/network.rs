@@ -14,7 +14,7 @@ use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::message::Request;
 use splitpass_protocol::{NodeId, OperatorIndex};
 
-use crate::rate_limits::LimitedIngress;
+use crate::ingress::SimulatedIngress;
 use crate::{PacketFuture, PacketInterceptor, ProcessId, RelayBehavior, Scheduler, Transmission};
 
 /// The address of a node's machine.
@@ -69,6 +69,8 @@ pub struct NetworkConditions {
     pub replay_probability: f64,
     /// The probability that a client also gets a forged hint for its datagram.
     pub forged_hint_probability: f64,
+    /// How long an idle node lets packets collect. Those that arrive meanwhile form one batch.
+    pub batch_delay: Duration,
 }
 
 /// How often clients have met forged hints and rate limits.
@@ -101,8 +103,8 @@ struct State {
     addresses: BTreeMap<String, NodeName>,
     relays: BTreeMap<String, RelayBehavior>,
     has_rate_limits: bool,
-    /// The limits of the running nodes that have had a packet.
-    ingresses: BTreeMap<NodeName, Arc<LimitedIngress>>,
+    /// The pipelines of the running nodes that have had a packet.
+    ingresses: BTreeMap<NodeName, Arc<SimulatedIngress>>,
     /// Their monotonic clocks are invalid until they resume.
     suspended_nodes: BTreeSet<NodeName>,
     ingress_counts: IngressCounts,
@@ -131,6 +133,7 @@ impl Default for NetworkConditions {
             duplication_probability: 0.0,
             replay_probability: 0.0,
             forged_hint_probability: 0.0,
+            batch_delay: Duration::ZERO,
         }
     }
 }
@@ -159,7 +162,11 @@ impl Network {
 
     /// Makes nodes apply the default rate limits to all clients together.
     pub fn enable_rate_limits(&self) {
-        self.state.lock().has_rate_limits = true;
+        let mut state = self.state.lock();
+        state.has_rate_limits = true;
+        let unlimited_ingresses = std::mem::take(&mut state.ingresses);
+        drop(state);
+        drop(unlimited_ingresses);
     }
 
     /// Spends the clients' budget for requests like `request` at the nodes of `operators` that are not
@@ -292,16 +299,16 @@ impl Network {
         drop((previous_listener, previous_ingress));
     }
 
-    /// Returns the limits of `node`, which runs at `name`, or `None` if they are not enabled.
+    /// Returns the process and the pipeline of the node that runs at `name`.
     pub(crate) fn get_ingress(
         self: &Arc<Self>,
         name: NodeName,
-        node: &Arc<Node>,
-    ) -> Option<Arc<LimitedIngress>> {
-        let mut state = self.state.lock();
-        let create_ingress = || LimitedIngress::new(self, name, Arc::clone(node));
-        (state.has_rate_limits)
-            .then(|| Arc::clone(state.ingresses.entry(name).or_insert_with(create_ingress)))
+    ) -> Option<(ProcessId, Arc<SimulatedIngress>)> {
+        let State { listeners, ingresses, has_rate_limits, .. } = &mut *self.state.lock();
+        let listener = listeners.get(&name)?;
+        let create_ingress =
+            || SimulatedIngress::new(self, name, listener.clone(), *has_rate_limits);
+        Some((listener.0, Arc::clone(ingresses.entry(name).or_insert_with(create_ingress))))
     }
 
     pub(crate) fn update_counts(&self, update: impl FnOnce(&mut IngressCounts)) {

@@ -1,6 +1,5 @@
 //! Removal of attempts that proved the password: by `KE3`, or by three operators' signatures.
 
-use futures::future::join_all;
 use splitpass_protocol::account::WriteKind;
 use splitpass_protocol::cluster::KeyPolicy;
 use splitpass_protocol::message::{Refusal, Response};
@@ -12,11 +11,12 @@ use super::attempts::{AttemptLog, EntryKey, Limits};
 use super::evaluations::CredentialId;
 use super::password_proof::check_count;
 use super::peer_check::{self, MAX_CHECKS_PER_REQUEST};
-use super::{admission, sign_statement};
+use super::{admission, sign_statements};
+use crate::pacer::yield_to_scheduler;
 use crate::takeover::SigningContext;
 use crate::{Node, records};
 
-/// The most signatures for a peer that are queued ahead of logins at one time.
+/// The most signatures for a peer between two batches of logins.
 const SIGNATURE_CHUNK_LENGTH: usize = 16;
 
 /// What a recent attempt has proved.
@@ -158,10 +158,11 @@ pub(super) async fn sign_confirmations(
     let cluster = node.get_cluster();
     let mut signatures = vec![None; confirmations.len()];
     for chunk in indices.chunks(SIGNATURE_CHUNK_LENGTH) {
-        let jobs = chunk.iter().map(|index| sign_statement(node, &cluster, &confirmations[*index]));
-        for (index, signature) in chunk.iter().zip(join_all(jobs).await) {
+        let statements = chunk.iter().map(|index| &confirmations[*index]);
+        for (index, signature) in chunk.iter().zip(sign_statements(node, &cluster, statements)) {
             signatures[*index] = Some(signature);
         }
+        yield_to_scheduler().await;
     }
     Ok(signatures)
 }

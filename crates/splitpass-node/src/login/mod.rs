@@ -5,6 +5,7 @@
 
 mod admission;
 mod attempts;
+mod batch;
 mod confirmation;
 mod credential;
 mod evaluations;
@@ -16,6 +17,7 @@ mod proof;
 mod refresh;
 mod report;
 mod retention;
+mod session;
 mod start;
 mod statistics;
 mod sweep;
@@ -25,7 +27,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use splitpass_crypto::{ClientSignature, SignJob};
+use splitpass_crypto::{ClientSignature, SignJob, sign_batch};
 use splitpass_protocol::cluster::Cluster;
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::statement::{Confirmation, OperatorSignature, Signable};
@@ -34,13 +36,13 @@ use splitpass_protocol::transport::PriorityKey;
 use splitpass_protocol::{AttemptId, HandshakeId, OperatorIndex};
 
 pub(super) use self::admission::release;
+pub(super) use self::batch::{Round, serve_round, serve_rounds};
 pub(super) use self::confirmation::confirm;
 pub use self::credential::{build_evaluation_context, compute_version_tag};
 pub use self::evaluations::CredentialId;
-pub(super) use self::finish::{check_session, finish};
-pub(super) use self::password_proof::{keep_signature, prove_attempts};
+pub(super) use self::password_proof::prove_attempts;
 pub use self::report::{AttemptReport, AttemptSummary, Capacity};
-pub(super) use self::start::start;
+pub(super) use self::session::check_session;
 pub use self::statistics::LoginStatistics;
 pub use self::transfer::ExportedAttempts;
 pub(super) use self::transfer::{delete_attempts, export_attempts, import_attempts};
@@ -154,20 +156,21 @@ async fn run_maintenance(node: Arc<Node>) {
     }
 }
 
-/// Signs `statement` with the operator's current key, through the driver's batch queue.
-async fn sign_statement(
+/// Signs `statements` with the operator's current key, in one batch.
+fn sign_statements<'a, S: Signable + 'a>(
     node: &Node,
     cluster: &Cluster,
-    statement: &impl Signable,
-) -> OperatorSignature {
-    let keys = node.get_keys();
+    statements: impl Iterator<Item = &'a S>,
+) -> Vec<OperatorSignature> {
+    let (keys, operator) = (node.get_keys(), node.operator);
     let (key_epoch, epoch_keys) = keys.get_current(cluster);
-    let job = SignJob {
+    let build_job = |statement: &S| SignJob {
         key: Arc::clone(&epoch_keys.signing_key),
-        message: statement.build_signing_input(cluster.get_id(), node.operator, key_epoch),
+        message: statement.build_signing_input(cluster.get_id(), operator, key_epoch),
     };
-    let signature = node.environment.sign(job).await;
-    OperatorSignature { operator: node.operator, key_epoch, signature }
+    let signatures = sign_batch(&statements.map(build_job).collect::<Vec<_>>());
+    let add_signer = |signature| OperatorSignature { operator, key_epoch, signature };
+    signatures.into_iter().map(add_signer).collect()
 }
 
 fn read_answers<T: BorshDeserialize>(reader: &mut impl std::io::Read) -> std::io::Result<Vec<T>> {

@@ -5,9 +5,7 @@
 
 use splitpass_crypto::{ClientSignature, FakeCredential};
 use splitpass_protocol::context::build_password_proof_input;
-use splitpass_protocol::message::{
-    FinishRequest, MAX_PASSWORD_PROOF_COUNT, PasswordProof, Refusal, Response,
-};
+use splitpass_protocol::message::{MAX_PASSWORD_PROOF_COUNT, PasswordProof, Refusal, Response};
 use splitpass_protocol::statement::Confirmation;
 use splitpass_protocol::store::StoreError;
 use splitpass_protocol::{AccountId, AttemptId};
@@ -53,18 +51,6 @@ pub(crate) async fn prove_attempts(
     node.store.flush().await?;
     node.environment.pad_duration(read_time).await;
     Ok(Response::Done)
-}
-
-/// Remembers the signature in `request` for peers, unverified, if its `KE3` is valid.
-pub(crate) fn keep_signature(node: &Node, request: &FinishRequest) {
-    let Some(signature) = request.signature else { return };
-    let attempt = (node.login.handshakes.lock_shard(&request.handshake).get(&request.handshake))
-        .filter(|handshake| handshake.state.finish(&request.ke3).is_ok())
-        .map(|handshake| handshake.key.attempt);
-    if let Some(attempt) = attempt {
-        let mut shard = node.login.signatures.lock_shard(&attempt);
-        shard.insert(attempt, signature, node.environment.get_monotonic_time());
-    }
 }
 
 /// Answers [`super::PeerRequest::GetClientSignatures`].

@@ -1,46 +1,33 @@
-//! The first round of a login: admit, record, evaluate, sync, answer.
+//! The first round of a login: admit, record, evaluate, sync, answer. [`super::batch`] calls the steps.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use splitpass_crypto::{Digest, Ke1, StartJob, Zeroizing};
+use splitpass_crypto::{Digest, StartJob, StartOutput, Zeroizing};
 use splitpass_protocol::account::{WriteIntent, WriteKind};
-use splitpass_protocol::cluster::{Cluster, OperatorKeys};
 use splitpass_protocol::context::{build_opaque_context, build_owner_proof_input};
 use splitpass_protocol::message::{
-    Evaluation, MAX_AUDIENCE_BYTES, OwnerProof, Purpose, Refusal, Response, StartRequest,
-    StartResponse,
+    Evaluation, MAX_AUDIENCE_BYTES, OwnerProof, Purpose, Refusal, StartRequest, StartResponse,
 };
 use splitpass_protocol::store::{LogPosition, StoreError};
 use splitpass_protocol::ticket::Action;
-use splitpass_protocol::{AccountId, AttemptId, Epochs, HandshakeId, Timestamp};
+use splitpass_protocol::{AttemptId, Epochs, HandshakeId, Timestamp};
 
 use super::admission::{self, Admission, AdmissionRequest};
 use super::attempts::{Access, AttemptLog, Class, Entry, EntryClass, EntryKey, Limits};
+use super::batch::Context;
+use super::credential::EvaluationInput;
 use super::evaluations::CredentialId;
 use super::finish::Handshake;
 use super::proof::{Proof, classify_entry};
 use super::{confirmation, credential};
-use crate::pacer::yield_to_scheduler;
 use crate::records::LoginRecord;
 use crate::{Hop, Node, records, repair, tickets};
 
 /// How long a start waits for capacity before it is refused as busy.
 const MAX_WAIT: Duration = Duration::from_millis(500);
-
-/// Serves a [`StartRequest`]. With `needs_reservation`, a new attempt is not evaluated at once.
-pub(crate) async fn start(
-    node: &Arc<Node>,
-    request: StartRequest,
-    needs_reservation: bool,
-    hop: Hop,
-) -> Result<Response, Refusal> {
-    let result = serve_start(node, request, needs_reservation, hop).await;
-    node.login.counters.count_start(&result);
-    result.map(|response| Response::Start(Box::new(response)))
-}
 
 /// Fails unless the node trusts its time and `timestamp` is within one context lifetime of it.
 pub(super) fn check_freshness(
@@ -53,19 +40,61 @@ pub(super) fn check_freshness(
 }
 
 /// One start in progress. Dropping it undoes what no answer depends on.
-struct Start<'a> {
-    node: &'a Node,
-    cluster: Arc<Cluster>,
-    keys: Arc<OperatorKeys>,
-    limits: Limits,
-    account: AccountId,
+pub(super) struct Start {
+    context: Arc<Context>,
+    request: StartRequest,
     attempt: AttemptId,
     needs_reservation: bool,
     hop: Hop,
     progress: Progress,
+    verification: Option<Verification>,
+    may_wait: bool,
+    /// What [`Start::advance`] resumes after [`Wait::Padding`].
+    renewal: Option<Box<Admitted>>,
     /// When the node began to read the account's record. Real and fake credentials take different
     /// times, and a client could average out the noise over results that cost no guess.
     read_time: Duration,
+}
+
+/// What a [`Start`] needs next.
+#[expect(clippy::large_enum_variant, reason = "nearly every start has the large variant")]
+pub(super) enum Step {
+    /// Its attempt is recorded. The evaluation may leave once the log has that record.
+    Evaluate(StartJob, RecordedAttempt),
+    /// It holds a reservation.
+    Reserve(StartResponse),
+    /// It leaves its batch until [`Start::wait`] completes.
+    Park(Wait),
+}
+
+/// Why a [`Start`] is parked.
+pub(super) enum Wait {
+    /// The client asked the node to fetch the account's newest record first.
+    Repair,
+    /// The account has no capacity until another login finishes.
+    Capacity(oneshot::Receiver<()>),
+    /// The attempt has an entry already, so a client can time any number of its evaluations.
+    Padding,
+}
+
+/// What a [`Start`] keeps between the append of its entry and its answer.
+pub(super) struct RecordedAttempt {
+    /// The position that must be durable before the answer.
+    pub position: LogPosition,
+    handshake: HandshakeId,
+    key: EntryKey,
+    credential_digest: Digest,
+    version_tag: Digest,
+    epochs: Epochs,
+    argon2_profile: u8,
+    key_epoch: u32,
+}
+
+/// A start that holds capacity for an evaluation.
+struct Admitted {
+    snapshot: Snapshot,
+    input: EvaluationInput,
+    class: Class,
 }
 
 enum Progress {
@@ -96,57 +125,6 @@ enum Decision {
     Throttle { retry_after_s: u32 },
 }
 
-async fn serve_start(
-    node: &Arc<Node>,
-    request: StartRequest,
-    needs_reservation: bool,
-    hop: Hop,
-) -> Result<StartResponse, Refusal> {
-    validate_purpose(&request.purpose)?;
-    let cluster = node.get_cluster();
-    let limits = Limits::new(cluster.get_settings());
-    check_freshness(node, request.timestamp, &limits)?;
-
-    let account = request.account;
-    let blinded_element = request.ke1.get_blinded_element();
-    let attempt = AttemptId::derive(cluster.get_id(), &account, &blinded_element);
-    if matches!(request.purpose, Purpose::Write(WriteIntent { kind: WriteKind::Refresh, .. })) {
-        if node.is_backlogged.load(Relaxed) {
-            return Err(Refusal::InvalidRequest(
-                "the node has no capacity for a refresh".to_owned(),
-            ));
-        }
-        let now = node.environment.get_monotonic_time();
-        node.login.refresh_limiter.check_refresh(&attempt, now)?;
-    }
-    let (keys, progress, read_time) = (node.get_keys(), Progress::NothingToUndo, Duration::ZERO);
-    let mut start = Start {
-        node,
-        cluster,
-        keys,
-        limits,
-        account,
-        attempt,
-        needs_reservation,
-        hop,
-        progress,
-        read_time,
-    };
-    if request.sync {
-        Box::pin(repair::sync_account(node, account)).await;
-    }
-
-    if node.store.prefetch_login(&account.0) {
-        // The other starts of this batch begin their reads before this one blocks on its own.
-        yield_to_scheduler().await;
-    }
-    let result = start.build_response(request).await;
-    let read_time = start.read_time;
-    drop(start);
-    node.environment.pad_duration(read_time).await;
-    result
-}
-
 fn validate_purpose(purpose: &Purpose) -> Result<(), Refusal> {
     let message = match purpose {
         Purpose::Session { audience, .. } if audience.len() > MAX_AUDIENCE_BYTES => {
@@ -160,40 +138,156 @@ fn validate_purpose(purpose: &Purpose) -> Result<(), Refusal> {
     Err(Refusal::InvalidRequest(message))
 }
 
-impl Start<'_> {
-    async fn build_response(&mut self, request: StartRequest) -> Result<StartResponse, Refusal> {
-        let (snapshot, admission) = self.admit(&request).await?;
-        let (oprf_context, version_tag) = self.build_context(&request, &snapshot);
+impl Start {
+    /// Refuses what needs no account state. With `needs_reservation`, a new attempt is not evaluated at once.
+    pub(super) fn new(
+        context: &Arc<Context>,
+        request: StartRequest,
+        needs_reservation: bool,
+        hop: Hop,
+    ) -> Result<Self, Refusal> {
+        let Context { node, cluster, limits, .. } = &**context;
+        validate_purpose(&request.purpose)?;
+        check_freshness(node, request.timestamp, limits)?;
+        let blinded_element = request.ke1.get_blinded_element();
+        let attempt = AttemptId::derive(cluster.get_id(), &request.account, &blinded_element);
+        if matches!(request.purpose, Purpose::Write(WriteIntent { kind: WriteKind::Refresh, .. })) {
+            if node.is_backlogged.load(Relaxed) {
+                return Err(Refusal::InvalidRequest(
+                    "the node has no capacity for a refresh".to_owned(),
+                ));
+            }
+            let now = node.environment.get_monotonic_time();
+            node.login.refresh_limiter.check_refresh(&attempt, now)?;
+        }
+        Ok(Self {
+            context: Arc::clone(context),
+            request,
+            attempt,
+            needs_reservation,
+            hop,
+            progress: Progress::NothingToUndo,
+            verification: None,
+            may_wait: true,
+            renewal: None,
+            read_time: Duration::ZERO,
+        })
+    }
+
+    /// Returns whether the account's record needs a disk read, which the store then begins.
+    pub(super) fn prefetch_record(&self) -> bool {
+        self.context.node.store.prefetch_login(&self.request.account.0)
+    }
+
+    /// Returns the time from which the answer must be padded.
+    pub(super) fn get_read_time(&self) -> Duration {
+        self.read_time
+    }
+
+    /// Obtains capacity and records the attempt. It verifies the request's proof, and waits, only if
+    /// there is no capacity without.
+    pub(super) fn advance(&mut self) -> Result<Step, Refusal> {
+        if std::mem::take(&mut self.request.sync) {
+            return Ok(Step::Park(Wait::Repair));
+        }
+        if let Some(admitted) = self.renewal.take() {
+            return self.begin_evaluation(*admitted);
+        }
+        self.read_time = self.context.node.environment.get_monotonic_time();
+        loop {
+            let (snapshot, decision) = self.decide()?;
+            match decision {
+                Decision::Admitted(admission) => return self.use_capacity(snapshot, admission),
+                Decision::NeedsProof => {
+                    let (version, class) =
+                        (snapshot.record.version, self.verify_proof(&snapshot.record)?);
+                    self.verification = Some(Verification { version, class });
+                }
+                Decision::Wait(receiver) => {
+                    self.may_wait = false;
+                    return Ok(Step::Park(Wait::Capacity(receiver)));
+                }
+                Decision::Throttle { retry_after_s } => {
+                    let (_, version_tag) = self.build_context(&snapshot);
+                    return Err(Refusal::Throttled { retry_after_s, version_tag });
+                }
+            }
+        }
+    }
+
+    /// Completes when [`Self::advance`] may be called again.
+    pub(super) async fn wait(&self, wait: Wait) {
+        let environment = &self.context.node.environment;
+        match wait {
+            Wait::Repair => repair::sync_account(&self.context.node, self.request.account).await,
+            Wait::Capacity(receiver) => {
+                environment.pad_duration(self.read_time).await;
+                environment.run_with_timeout(MAX_WAIT, receiver).await;
+            }
+            Wait::Padding => environment.pad_duration(self.read_time).await,
+        }
+    }
+
+    /// Stores the handshake and returns the answer. The position of `recorded` must be durable.
+    pub(super) fn complete(
+        mut self,
+        recorded: &RecordedAttempt,
+        StartOutput { ke2, state }: StartOutput,
+    ) -> Result<StartResponse, Refusal> {
+        let Context { node, limits, .. } = &*self.context;
+        let StartRequest { account, timestamp, ref purpose, .. } = self.request;
+        // The entry's lifetime covers only an answer that leaves while its context is fresh.
+        check_freshness(node, timestamp, limits)?;
+        let RecordedAttempt { handshake: id, key, credential_digest, epochs, .. } = *recorded;
+        let purpose = purpose.clone();
+        let handshake = Box::new(Handshake {
+            state,
+            account,
+            key,
+            credential_digest,
+            timestamp,
+            epochs,
+            purpose,
+        });
+        let now = node.environment.get_monotonic_time();
+        node.login.handshakes.lock_shard(&id).insert(id, handshake, now);
+        self.progress = Progress::NothingToUndo;
+        let RecordedAttempt { version_tag, argon2_profile, key_epoch, .. } = *recorded;
+        let evaluation = Some(Evaluation { handshake: id, ke2, argon2_profile, key_epoch });
+        Ok(StartResponse { version_tag, epochs, evaluation })
+    }
+
+    fn use_capacity(&mut self, snapshot: Snapshot, admission: Admission) -> Result<Step, Refusal> {
+        let Context { node, cluster, keys, .. } = &*self.context;
         // If a reservation's claim failed here, the client's other claims would be entries without
         // a quorum. So a reservation needs a writable store and a share that opens.
         if matches!(admission, Admission::Reserve) {
-            self.node.store.check_writable()?;
+            node.store.check_writable()?;
         }
-        let input = credential::open_credential(
-            self.node,
-            &self.cluster,
-            &self.keys,
-            &self.account,
-            &snapshot.record,
-        )?;
-        let evaluation = match admission {
-            Admission::Evaluate(class) => {
-                if snapshot.has_entry {
-                    self.node.environment.pad_duration(self.read_time).await;
-                }
-                Some(self.evaluate(request, &snapshot, input, class, oprf_context).await?)
+        let account = &self.request.account;
+        let input = credential::open_credential(node, cluster, keys, account, &snapshot.record)?;
+        match admission {
+            Admission::Evaluate(class) if snapshot.has_entry => {
+                self.renewal = Some(Box::new(Admitted { snapshot, input, class }));
+                Ok(Step::Park(Wait::Padding))
             }
-            Admission::Reserve => None,
-        };
-        self.progress = Progress::NothingToUndo;
-        Ok(StartResponse { version_tag, epochs: snapshot.epochs, evaluation })
+            Admission::Evaluate(class) => {
+                self.begin_evaluation(Admitted { snapshot, input, class })
+            }
+            Admission::Reserve => {
+                self.progress = Progress::NothingToUndo;
+                let (_, version_tag) = self.build_context(&snapshot);
+                let epochs = snapshot.epochs;
+                Ok(Step::Reserve(StartResponse { version_tag, epochs, evaluation: None }))
+            }
+        }
     }
 
     /// Returns the OPRF context and its version tag.
-    fn build_context(&self, request: &StartRequest, snapshot: &Snapshot) -> (Vec<u8>, Digest) {
-        let Snapshot { record, epochs, .. } = snapshot;
-        let context = credential::build_evaluation_context(&self.cluster, request, record, epochs);
-        let version_tag = credential::compute_version_tag(&self.keys, &context, &request.ke1);
+    fn build_context(&self, Snapshot { record, epochs, .. }: &Snapshot) -> (Vec<u8>, Digest) {
+        let (Context { cluster, keys, .. }, request) = (&*self.context, &self.request);
+        let context = credential::build_evaluation_context(cluster, request, record, epochs);
+        let version_tag = credential::compute_version_tag(keys, &context, &request.ke1);
         (context, version_tag)
     }
 
@@ -202,7 +296,7 @@ impl Start<'_> {
         let message = if intent.kind == WriteKind::Refresh {
             // A refresh runs unattended, and its password may have been replaced.
             "a refresh must reuse the KE1 of a recent login at the current version"
-        } else if records::is_committed(self.node, &self.account, intent)? {
+        } else if records::is_committed(&self.context.node, &self.request.account, intent)? {
             // A delayed start would test the old password against the version that it created.
             "the write is already committed"
         } else {
@@ -211,63 +305,33 @@ impl Start<'_> {
         Err(Refusal::InvalidRequest(message.to_owned()))
     }
 
-    /// Obtains capacity, verifying the request's proof and waiting only if there is none without.
-    async fn admit(&mut self, request: &StartRequest) -> Result<(Snapshot, Admission), Refusal> {
-        let mut verification = None;
-        let mut may_wait = true;
-        self.read_time = self.node.environment.get_monotonic_time();
-        loop {
-            let (snapshot, decision) = self.decide(request, verification, may_wait)?;
-            match decision {
-                Decision::Admitted(admission) => return Ok((snapshot, admission)),
-                Decision::NeedsProof => {
-                    let class = self.verify_proof(request, &snapshot.record)?;
-                    verification = Some(Verification { version: snapshot.record.version, class });
-                }
-                Decision::Wait(receiver) => {
-                    may_wait = false;
-                    self.node.environment.pad_duration(self.read_time).await;
-                    self.node.environment.run_with_timeout(MAX_WAIT, receiver).await;
-                    self.read_time = self.node.environment.get_monotonic_time();
-                }
-                Decision::Throttle { retry_after_s } => {
-                    let (_, version_tag) = self.build_context(request, &snapshot);
-                    return Err(Refusal::Throttled { retry_after_s, version_tag });
-                }
-            }
-        }
-    }
-
     /// Returns the class that the request's owner proof grants.
-    fn verify_proof(&self, request: &StartRequest, record: &LoginRecord) -> Result<Class, Refusal> {
+    fn verify_proof(&self, record: &LoginRecord) -> Result<Class, Refusal> {
+        let (node, request) = (&self.context.node, &self.request);
         let Some(OwnerProof::Ticket(ticket)) = &request.owner_proof else {
             let is_valid = Proof::new(request, record).resolve(&self.attempt) == Proof::Valid;
             return Ok(if is_valid { Class::Owner } else { Class::Open });
         };
         let input = build_owner_proof_input(&self.attempt, request.timestamp);
-        match tickets::verify_ticket(self.node, ticket, Action::Admit, &self.account, &input) {
+        match tickets::verify_ticket(node, ticket, Action::Admit, &request.account, &input) {
             Ok(()) => Ok(Class::Ticket),
             Err(Refusal::InvalidTicket(_)) => Ok(Class::Open),
             Err(refusal) => Err(refusal),
         }
     }
 
-    fn decide(
-        &mut self,
-        request: &StartRequest,
-        verification: Option<Verification>,
-        may_wait: bool,
-    ) -> Result<(Snapshot, Decision), Refusal> {
-        let (node, account, limits) = (self.node, &self.account, &self.limits);
+    fn decide(&mut self) -> Result<(Snapshot, Decision), Refusal> {
+        let (Context { node, limits, .. }, request) = (&*self.context, &self.request);
+        let account = &request.account;
         let guard = node.lock_account(account);
         let epochs = guard.check_epochs(request.epochs)?;
         let record = credential::load_record(node, account)?;
         // A write may have replaced the keys while the start waited.
-        let verification = verification.filter(|it| it.version == record.version);
+        let verification = self.verification.filter(|it| it.version == record.version);
         let confirmed_version = confirmation::get_version(node, &self.attempt);
         let mut snapshot = Snapshot { record, epochs, has_entry: false };
-        let is_outdated_claim = (request.reservation_tag)
-            .is_some_and(|tag| tag != self.build_context(request, &snapshot).1);
+        let is_outdated_claim =
+            (request.reservation_tag).is_some_and(|tag| tag != self.build_context(&snapshot).1);
         let record = &snapshot.record;
         // A claim names its version by its tag.
         let precedes_last_write = !request.claim_reservation
@@ -327,7 +391,7 @@ impl Start<'_> {
             }
             match admission::compute_retry_delay(node, &admission_request, &log, limits) {
                 Some(retry_after_s) => Ok(Decision::Throttle { retry_after_s }),
-                None if may_wait => {
+                None if self.may_wait => {
                     queue.add_waiter(&admission_request).map(Decision::Wait).ok_or(Refusal::Busy)
                 }
                 None => Err(Refusal::Busy),
@@ -345,72 +409,67 @@ impl Start<'_> {
         Ok((snapshot, decision))
     }
 
-    /// Records the attempt, evaluates, and waits until the record is durable. An invalid `KE1` rolls its entry back.
-    async fn evaluate(
-        &mut self,
-        request: StartRequest,
-        snapshot: &Snapshot,
-        input: credential::EvaluationInput,
-        class: Class,
-        oprf_context: Vec<u8>,
-    ) -> Result<Evaluation, Refusal> {
-        let proof = Proof::new(&request, &snapshot.record);
-        let class = classify_entry(&self.cluster, &request, &self.attempt, class);
+    /// Records the attempt, and returns its evaluation's job. An invalid `KE1` rolls its entry back.
+    fn begin_evaluation(&mut self, admitted: Admitted) -> Result<Step, Refusal> {
+        let Admitted { snapshot, input, class } = admitted;
+        let (Context { node, cluster, keys, .. }, request) = (&*self.context, &self.request);
         let StartRequest { account, ke1, timestamp, purpose, .. } = request;
-        let (Snapshot { record, epochs, .. }, environment) = (snapshot, &self.node.environment);
-        let (key_epoch, epoch_keys) = self.keys.get_current(&self.cluster);
-        let operator = self.node.operator;
+        let (oprf_context, version_tag) = self.build_context(&snapshot);
+        let Snapshot { record, epochs, .. } = snapshot;
+        let (key_epoch, epoch_keys) = keys.get_current(cluster);
+        let (seed, id) = (node.environment.generate_bytes(), node.environment.generate_bytes());
         let job = StartJob {
-            ke1,
+            ke1: *ke1,
             share: input.share,
             oprf_context,
             record: input.record,
-            opaque_context: build_opaque_context(&account, &purpose, timestamp, epochs, operator),
+            opaque_context: build_opaque_context(
+                account,
+                purpose,
+                *timestamp,
+                &epochs,
+                node.operator,
+            ),
             server_key: Arc::clone(&epoch_keys.exchange_key),
-            cluster_id: self.cluster.get_id().0,
-            seed: Zeroizing::new(environment.generate_bytes()),
+            cluster_id: cluster.get_id().0,
+            seed: Zeroizing::new(seed),
         };
+        // The node that forwards the finish may run an earlier release.
+        let id = HandshakeId(id);
+        let handshake = if self.hop == Hop::Client { id.mark_for_signature() } else { id };
 
         let key = EntryKey { attempt: self.attempt, version: record.version };
-        let credential_digest = credential::get_digest(record);
-        let target = (key, credential_digest.into());
-        let position = self.record_attempt(&ke1, target, class, timestamp, proof, *epochs)?;
-        let output = (environment.evaluate(job).await)
-            .map_err(|error| Refusal::InvalidRequest(error.to_string()))?;
-        self.node.store.wait_until_durable(position).await?;
-        // The entry's lifetime covers only an answer that leaves while its context is fresh.
-        check_freshness(self.node, timestamp, &self.limits)?;
-
-        let id = HandshakeId(environment.generate_bytes());
-        // The node that forwards the finish may run an earlier release.
-        let id = if self.hop == Hop::Client { id.mark_for_signature() } else { id };
-        let state = output.state;
-        let handshake = Handshake {
-            state,
-            account,
-            key,
-            credential_digest,
-            timestamp,
-            epochs: *epochs,
-            purpose,
-        };
-        let mut shard = self.node.login.handshakes.lock_shard(&id);
-        shard.insert(id, Box::new(handshake), environment.get_monotonic_time());
+        let credential_digest = credential::get_digest(&record);
+        let proof = Proof::new(request, &record);
+        let class = classify_entry(cluster, request, &self.attempt, class);
+        let position = self.record_attempt(key, credential_digest.into(), class, proof, epochs)?;
         let argon2_profile = input.argon2_profile;
-        Ok(Evaluation { handshake: id, ke2: output.ke2, argon2_profile, key_epoch })
+        Ok(Step::Evaluate(
+            job,
+            RecordedAttempt {
+                position,
+                handshake,
+                key,
+                credential_digest,
+                version_tag,
+                epochs,
+                argon2_profile,
+                key_epoch,
+            },
+        ))
     }
 
     /// Turns the capacity into an entry. Returns the position that must be durable before the answer.
     fn record_attempt(
         &mut self,
-        ke1: &Ke1,
-        (key, credential): (EntryKey, CredentialId),
+        key: EntryKey,
+        credential: CredentialId,
         class: EntryClass,
-        timestamp: Timestamp,
         proof: Proof,
         epochs: Epochs,
     ) -> Result<LogPosition, Refusal> {
-        let (node, account, limits) = (self.node, &self.account, &self.limits);
+        let Context { node, limits, .. } = &*self.context;
+        let StartRequest { ref account, ref ke1, timestamp, .. } = self.request;
         let guard = node.lock_account(account);
         // A fence or a pause may have come between the admission and here.
         guard.check_epochs(Some(epochs))?;
@@ -450,28 +509,28 @@ impl Start<'_> {
 
     /// Returns whether `entry` was removed.
     fn roll_back(&self, entry: &Entry) -> Result<bool, StoreError> {
-        let _guard = self.node.lock_account(&self.account);
-        let mut log = AttemptLog::load(self.node, &self.account)?;
+        let (Context { node, limits, .. }, account) = (&*self.context, &self.request.account);
+        let _guard = node.lock_account(account);
+        let mut log = AttemptLog::load(node, account)?;
         let is_removed = log.roll_back(entry);
         if is_removed {
-            log.store(self.node, &self.account)?;
-            admission::release_locked(self.node, &self.account, &self.attempt, &log, &self.limits);
+            log.store(node, account)?;
+            admission::release_locked(node, account, &self.attempt, &log, limits);
         }
         Ok(is_removed)
     }
 }
 
-impl Drop for Start<'_> {
+impl Drop for Start {
     fn drop(&mut self) {
+        let (node, account) = (&self.context.node, self.request.account);
         match &self.progress {
             Progress::NothingToUndo => {}
             // After a storage error the reservation expires by itself.
-            Progress::HoldsCapacity => {
-                drop(admission::release(self.node, self.account, self.attempt))
-            }
+            Progress::HoldsCapacity => drop(admission::release(node, account, self.attempt)),
             Progress::Recorded(entry) => {
                 if self.roll_back(entry) != Ok(true) {
-                    super::peer_check::schedule(self.node, entry.key.to_confirmation(self.account));
+                    super::peer_check::schedule(node, entry.key.to_confirmation(account));
                 }
             }
         }

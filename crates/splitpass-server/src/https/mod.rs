@@ -13,10 +13,10 @@ use std::time::Duration;
 
 use mio::net::{TcpListener, TcpStream};
 use socket2::SockRef;
+use splitpass_node::Ingress;
 use splitpass_node::admission::{
     Origin, Rank, SourceClass, SourcePermit, Verdict, contains_address,
 };
-use splitpass_node::{Ingress, yield_to_scheduler};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::time::{Instant, timeout_at};
@@ -53,7 +53,8 @@ pub(crate) async fn serve_clients(server: Arc<Server>, listener: AsyncFd<TcpList
             }
         })
         .await;
-        yield_to_scheduler().await;
+        // As the queue's task does, so that the two alternate.
+        tokio::task::yield_now().await;
     }
 }
 
@@ -147,7 +148,7 @@ impl Accepted {
             Ok(_) => self.spawn(server, peer, source_permit),
             Err(_) => refuse_connection(server, &self.socket, ConnectionResult::Shed),
         };
-        server.enqueue_job(rank, Origin { address, class: SourceClass::Validated }, Box::new(job));
+        server.enqueue_job(rank, Origin { address, class: SourceClass::Validated }, job);
         server.wake_workers();
     }
 

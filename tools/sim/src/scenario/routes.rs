@@ -1,6 +1,7 @@
 //! The networks and relays of a scenario's clients. None of their faults permits a refusal.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt as _;
 use futures::future::ready;
@@ -17,6 +18,9 @@ const REPLAY_PROBABILITY: f64 = 0.1;
 /// The share of scenarios that lose datagrams throughout, and the loss in each direction.
 const LOSS_SCENARIO_PROBABILITY: f64 = 0.3;
 const LOSS_PROBABILITY: f64 = 0.03;
+/// The share of scenarios whose nodes form batches as busy ones do, and a real node's delay for that.
+const BATCH_SCENARIO_PROBABILITY: f64 = 0.5;
+const BATCH_DELAY: Duration = Duration::from_millis(2);
 
 impl Scenario {
     /// Returns the conditions outside faults, and may make the network lose single datagrams.
@@ -38,6 +42,10 @@ impl Scenario {
         if self.sample_bool(REPLAY_SCENARIO_PROBABILITY) {
             self.log_event("packets are replayed".to_owned());
             conditions.replay_probability = REPLAY_PROBABILITY;
+        }
+        if self.sample_bool(BATCH_SCENARIO_PROBABILITY) {
+            self.log_event("nodes let packets collect".to_owned());
+            conditions.batch_delay = BATCH_DELAY;
         }
         conditions
     }

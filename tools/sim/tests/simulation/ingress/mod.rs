@@ -19,7 +19,7 @@ use splitpass_node::admission::{
     Admission, AdmissionParameters, Origin, PacketResult, RateLimitConfig, SourceClass,
 };
 use splitpass_node::{Ingress, Job, Node};
-use splitpass_protocol::message::{Reply, Request, Response, StartRequest};
+use splitpass_protocol::message::{Request, Response, StartRequest};
 use splitpass_protocol::transport::{Hint, MAX_DATAGRAM_BYTES, ReplyPacket, RequestPacket};
 use splitpass_sim::raw_channel::{Failure, RawChannel, generate_start};
 use splitpass_sim::{ProcessId, Scheduler, Simulation};
@@ -46,6 +46,8 @@ struct Fixture {
 }
 
 impl Ingress for TestIngress {
+    type RequestState = ();
+
     fn get_node(&self) -> &Arc<Node> {
         &self.node
     }
@@ -62,8 +64,8 @@ impl Ingress for TestIngress {
         self.results.lock().push(result);
     }
 
-    async fn serve_request(&self, request: Request) -> Result<Reply, Hint> {
-        Ok(self.node.handle_request(request).await)
+    fn begin_request(&self, _: &Request) -> Result<(), Hint> {
+        Ok(())
     }
 }
 

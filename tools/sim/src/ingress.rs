@@ -1,40 +1,49 @@
-//! The production admission in front of a simulated node. All clients share one source address.
+//! The production pipeline of a simulated node. All clients share one source address.
 
 use std::net::{IpAddr, Ipv4Addr};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::FutureExt as _;
 use futures::channel::oneshot;
+use futures::future::{BoxFuture, pending};
 use splitpass_client_core::Carrier;
 use splitpass_crypto::SymmetricKey;
 use splitpass_node::admission::{
     Admission, AdmissionParameters, Origin, PacketResult, RateLimitConfig, SourceClass,
 };
-use splitpass_node::{Ingress, Job, Node};
+use splitpass_node::{Ingress, Job, Node, yield_to_scheduler};
+use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::message::{Reply, Request};
 use splitpass_protocol::transport::{Hint, ReplyPacket, RequestPacket};
 
-use crate::{Network, NodeName};
+use crate::{Call, Host, Network, NodeName, ProcessId};
 
 const SOURCE_ADDRESS: IpAddr = IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1));
 
-/// One node's default rate limits. Its queue is served at once, so it sheds nothing.
-pub(crate) struct LimitedIngress {
+/// One node's queue and worker. Work takes no time, so it sheds nothing.
+pub(crate) struct SimulatedIngress {
     self_reference: Weak<Self>,
     network: Arc<Network>,
     name: NodeName,
+    process: ProcessId,
     node: Arc<Node>,
     admission: Admission<Job<Self>>,
 }
 
-impl LimitedIngress {
-    pub(crate) fn new(network: &Arc<Network>, name: NodeName, node: Arc<Node>) -> Arc<Self> {
+impl SimulatedIngress {
+    pub(crate) fn new(
+        network: &Arc<Network>,
+        name: NodeName,
+        (process, node): (ProcessId, Arc<Node>),
+        has_rate_limits: bool,
+    ) -> Arc<Self> {
         let admission = Admission::new(AdmissionParameters {
             node: (name.operator, name.id),
             // The key only ranks packets in the queue.
             enumeration_key: &SymmetricKey::from_bytes(&[0; 32]),
             local_key: [name.operator.get(); 16],
-            rate_limit: &RateLimitConfig::default(),
+            rate_limit: &RateLimitConfig { enabled: has_rate_limits, ..Default::default() },
             worker_count: 1,
             overload_timeout: Duration::from_millis(60),
             batch_delay: Duration::ZERO,
@@ -43,6 +52,7 @@ impl LimitedIngress {
             self_reference: self_reference.clone(),
             network: Arc::clone(network),
             name,
+            process,
             node,
             admission,
         })
@@ -79,7 +89,9 @@ impl LimitedIngress {
     }
 }
 
-impl Ingress for LimitedIngress {
+impl Ingress for SimulatedIngress {
+    type RequestState = ();
+
     fn get_node(&self) -> &Arc<Node> {
         &self.node
     }
@@ -90,7 +102,15 @@ impl Ingress for LimitedIngress {
 
     fn wake_worker(&self, worker_index: usize) {
         let ingress = self.self_reference.upgrade().expect("the caller has a reference");
-        while ingress.run_pass(worker_index) {}
+        let scheduler = &self.network.scheduler;
+        let delay = scheduler.sleep(self.network.get_conditions().batch_delay);
+        let run_passes = async move {
+            delay.await;
+            while ingress.run_pass(worker_index) {
+                yield_to_scheduler().await;
+            }
+        };
+        scheduler.spawn(self.process, run_passes.boxed());
     }
 
     fn record_packet(&self, _: SourceClass, result: PacketResult) {
@@ -103,7 +123,21 @@ impl Ingress for LimitedIngress {
         self.network.update_counts(|counts| counts.limited_request_count += 1);
     }
 
-    async fn serve_request(&self, request: Request) -> Result<Reply, Hint> {
-        Ok(self.network.serve_request(self.name, &self.node, request).await)
+    fn begin_request(&self, _: &Request) -> Result<(), Hint> {
+        Ok(())
+    }
+
+    /// Passes a request that the node has opened to the network's interceptor, if there is one.
+    fn intercept_request(&self, request: &Request) -> Option<BoxFuture<'static, Reply>> {
+        self.network.has_interceptor().then(|| {
+            let (destination, request) = (self.name, encode(request));
+            let response = self.network.send(Call { source: Host::Client, destination, request });
+            response
+                .then(async |response| match response {
+                    Ok(reply) => decode(&reply).expect("interceptors return a Reply"),
+                    Err(_) => pending().await,
+                })
+                .boxed()
+        })
     }
 }
