@@ -75,7 +75,10 @@ impl SimulatedIngress {
         };
         let (sender, receiver) = oneshot::channel();
         self.submit_packet(packet, origin, datagram_age, |_| true, |it| drop(sender.send(it)));
-        self.wake_workers();
+        // Not `wake_workers`: only a test knows whether the node has a backlog.
+        if let Some(worker_index) = self.admission.poll_worker(now) {
+            self.wake_worker(worker_index);
+        }
         receiver.await.ok().flatten()
     }
 
@@ -103,7 +106,7 @@ impl Ingress for SimulatedIngress {
     fn wake_worker(&self, worker_index: usize) {
         let ingress = self.self_reference.upgrade().expect("the caller has a reference");
         let scheduler = &self.network.scheduler;
-        let delay = scheduler.sleep(self.network.get_conditions().batch_delay);
+        let delay = scheduler.sleep(self.network.get_batch_delay());
         let run_passes = async move {
             delay.await;
             while ingress.run_pass(worker_index) {

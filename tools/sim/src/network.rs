@@ -69,8 +69,6 @@ pub struct NetworkConditions {
     pub replay_probability: f64,
     /// The probability that a client also gets a forged hint for its datagram.
     pub forged_hint_probability: f64,
-    /// How long an idle node lets packets collect. Those that arrive meanwhile form one batch.
-    pub batch_delay: Duration,
 }
 
 /// How often clients have met forged hints and rate limits.
@@ -103,6 +101,7 @@ struct State {
     addresses: BTreeMap<String, NodeName>,
     relays: BTreeMap<String, RelayBehavior>,
     has_rate_limits: bool,
+    batch_delay: Duration,
     /// The pipelines of the running nodes that have had a packet.
     ingresses: BTreeMap<NodeName, Arc<SimulatedIngress>>,
     /// Their monotonic clocks are invalid until they resume.
@@ -133,7 +132,6 @@ impl Default for NetworkConditions {
             duplication_probability: 0.0,
             replay_probability: 0.0,
             forged_hint_probability: 0.0,
-            batch_delay: Duration::ZERO,
         }
     }
 }
@@ -158,6 +156,11 @@ impl Network {
     /// Adds `delay` to each direction of the links between clients and the nodes of `operator`.
     pub fn set_client_delay(&self, operator: OperatorIndex, delay: Duration) {
         self.state.lock().client_delays.insert(operator, delay);
+    }
+
+    /// Makes an idle node let packets collect for `delay`. Those that arrive meanwhile form one batch.
+    pub fn set_batch_delay(&self, delay: Duration) {
+        self.state.lock().batch_delay = delay;
     }
 
     /// Makes nodes apply the default rate limits to all clients together.
@@ -321,6 +324,10 @@ impl Network {
 
     pub(crate) fn get_conditions(&self) -> NetworkConditions {
         self.state.lock().conditions
+    }
+
+    pub(crate) fn get_batch_delay(&self) -> Duration {
+        self.state.lock().batch_delay
     }
 
     pub(crate) fn has_interceptor(&self) -> bool {

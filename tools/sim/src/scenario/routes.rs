@@ -45,7 +45,7 @@ impl Scenario {
         }
         if self.sample_bool(BATCH_SCENARIO_PROBABILITY) {
             self.log_event("nodes let packets collect".to_owned());
-            conditions.batch_delay = BATCH_DELAY;
+            self.simulation.network.set_batch_delay(BATCH_DELAY);
         }
         conditions
     }

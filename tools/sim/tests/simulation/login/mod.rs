@@ -1,5 +1,6 @@
 //! Logins and the guess limit on the node, driven through the protocol.
 
+mod batches;
 mod binding;
 mod budget;
 mod enumeration;
