@@ -10,6 +10,8 @@ mod commands;
 mod config;
 mod database;
 mod error;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod http;
 mod jobs;
 mod log;

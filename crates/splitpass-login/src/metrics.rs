@@ -27,7 +27,7 @@ pub struct LabeledCounter {
 
 #[derive(Clone, Debug, EncodeLabelSet, Eq, Hash, PartialEq)]
 struct RequestLabels {
-    route: &'static str,
+    route: String,
     status: u16,
 }
 
@@ -48,8 +48,9 @@ impl Metrics {
         counter
     }
 
-    pub fn observe_request(&self, route: &'static str, status: StatusCode, duration: Duration) {
-        let labels = RequestLabels { route, status: status.as_u16() };
+    /// `route` must not be text that a client chose.
+    pub fn observe_request(&self, route: &str, status: StatusCode, duration: Duration) {
+        let labels = RequestLabels { route: route.to_owned(), status: status.as_u16() };
         self.request_durations.get_or_create(&labels).observe(duration.as_secs_f64());
     }
 

@@ -6,13 +6,13 @@ use arc_swap::ArcSwap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio_util::sync::CancellationToken;
 
-use crate::accounts;
 use crate::config::Config;
 use crate::database::Database;
 use crate::jobs::JOB_NAMES;
 use crate::metrics::{LabeledCounter, Metrics};
 use crate::sealing::SealingKeys;
 use crate::secrets::Secrets;
+use crate::{accounts, oidc};
 
 /// `serve` and the commands for support staff each open one.
 pub struct Service {
@@ -25,17 +25,21 @@ pub struct Service {
     /// Ends the background jobs.
     pub shutdown: CancellationToken,
     pub accounts: accounts::State,
+    pub oidc: oidc::Provider,
     sealing_keys: ArcSwap<SealingKeys>,
 }
 
 impl Service {
     pub async fn open(config: Config) -> anyhow::Result<Arc<Self>> {
         let secrets = Secrets::read(&config.secrets_file)?;
+        // An invalid client or key ends the start before a migration.
+        let settings = oidc::Settings::new(&config, &secrets)?;
         let database = Database::open(&config).await?;
         let metrics = Metrics::default();
         let help = "Failed runs of background jobs";
         Ok(Arc::new(Self {
             accounts: accounts::State::open(&config, &secrets, &database, &metrics).await?,
+            oidc: oidc::Provider::new(settings, &secrets, &database, &metrics),
             job_failures: metrics.create_counter("job_failures", help, "task", JOB_NAMES),
             sealing_keys: ArcSwap::from_pointee(SealingKeys::new(&secrets.cookie_keys)),
             lookup_key: secrets.lookup_key,
@@ -44,6 +48,11 @@ impl Service {
             database,
             metrics,
         }))
+    }
+
+    pub fn replace_cookie_keys(&self, cookie_keys: &[String]) {
+        self.sealing_keys.store(Arc::new(SealingKeys::new(cookie_keys)));
+        self.accounts.cluster.set_challenge_keys(cookie_keys);
     }
 
     /// Seals `value` under `cookieKeys`, so it must be needed for at most an hour.

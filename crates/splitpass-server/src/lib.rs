@@ -58,6 +58,7 @@ pub mod service {
 
     pub use crate::https::proxy::identify_source;
     pub use crate::logging::{LogGuard, install_diagnostic_log};
+    pub use crate::memory::read_memory_limit_bytes;
     pub use crate::monitoring::{Monitored, serve_monitoring};
     pub use crate::runtimes::{Executors, Runtimes};
     pub use crate::shutdown::{InFlightRequest, Shutdown};

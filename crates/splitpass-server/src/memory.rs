@@ -26,7 +26,7 @@ pub(crate) fn check_address_space() -> Result<(), ServerError> {
 }
 
 /// Returns the memory that the process's control group may use, at most that of the machine.
-pub(crate) fn read_memory_limit_bytes() -> Option<u64> {
+pub fn read_memory_limit_bytes() -> Option<u64> {
     let (mut system, process_id) = (System::new().ok()?, sysinfo::get_current_pid().ok()?);
     let processes = ProcessesToUpdate::Some(&[process_id]);
     system.refresh_processes_specifics(processes, false, ProcessRefreshKind::nothing());

@@ -24,6 +24,7 @@ use crate::error::{ApiError, ErrorCode};
 use crate::http::Browser;
 use crate::log::log_error;
 use crate::mail::{Template, add_notice};
+use crate::oidc::finish_authorization;
 use crate::service::Service;
 
 /// A concurrent login of the browser or the account can make an attempt start again.
@@ -177,7 +178,10 @@ pub(super) async fn log_in(
     new_session.report(store, &browser);
 
     let NewSession { session, codes, .. } = &new_session;
-    let (location, cookie) = (None, None);
+    let redirect = request
+        .authorization_request
+        .and_then(|text| finish_authorization(&service, &text, session));
+    let (location, cookie) = redirect.map(|it| (it.location, it.cookie)).unzip();
     let cookies = new_session.format_cookies(&service.config, store).into_iter().chain(cookie);
     let reply = LoginReply { account: session.summarize(store, &login.username, *codes), location };
     Ok((AppendHeaders(cookies.map(|value| (SET_COOKIE, value))), Json(reply)).into_response())

@@ -1,5 +1,19 @@
-//! The HTTP server.
+//! The HTTP server, and the client for requests to applications.
 
+mod assets;
 mod browser;
+mod client;
+mod connections;
+mod device_cookies;
+mod documents;
+mod overload;
+mod relay;
+mod requests;
+mod server;
 
-pub use self::browser::{Browser, Cookie};
+pub use self::browser::{Browser, Cookie, find_cookie, format_cookie};
+pub use self::client::HttpClient;
+pub use self::connections::load_tls_acceptor;
+pub use self::documents::escape_html;
+pub use self::requests::FailureCode;
+pub use self::server::Server;

@@ -1,5 +1,144 @@
-//! OpenID Connect.
+//! The OpenID Connect provider. [`rules`] decides, and the other modules do its I/O.
 
-pub fn generate_signing_keys() -> anyhow::Result<Vec<serde_json::Value>> {
-    anyhow::bail!("not implemented yet")
+mod authorize;
+mod client_keys;
+mod grants;
+mod hints;
+mod idle_sessions;
+mod logout;
+mod notices;
+mod responses;
+pub mod rules;
+mod stored_tokens;
+mod token;
+mod userinfo;
+
+use std::sync::Arc;
+
+use anyhow::Context as _;
+use arc_swap::ArcSwap;
+use axum::Router;
+use axum::extract::State;
+use axum::routing::{MethodRouter, any, get, post};
+use bytes::Bytes;
+
+pub use self::authorize::finish_authorization;
+use self::client_keys::KeySetCache;
+use self::grants::GrantQueries;
+pub use self::hints::store_signing_keys;
+use self::responses::{allow_scripts, answer_preflight, send_json};
+use self::rules::clients::Clients;
+use self::rules::keys::SigningKeys;
+pub use self::rules::keys::generate_signing_keys;
+use crate::config::Config;
+use crate::database::Database;
+use crate::http::HttpClient;
+use crate::metrics::{LabeledCounter, Metrics};
+use crate::pages::{Application, redirect_to};
+use crate::sealing::SealingKeys;
+use crate::secrets::Secrets;
+use crate::service::Service;
+
+pub struct Provider {
+    settings: ArcSwap<Settings>,
+    /// From `lookupKey`, because a refresh token outlasts every one of the `cookieKeys`.
+    refresh_keys: SealingKeys,
+    queries: GrantQueries,
+    http_client: HttpClient,
+    notice_counter: LabeledCounter,
+}
+
+/// What a reload replaces.
+pub struct Settings {
+    clients: Clients,
+    keys: SigningKeys,
+    client_keys: KeySetCache,
+    metadata_json: Bytes,
+    key_set_json: Bytes,
+}
+
+impl Provider {
+    pub fn new(
+        settings: Settings,
+        secrets: &Secrets,
+        database: &Database,
+        metrics: &Metrics,
+    ) -> Self {
+        let help = "Attempts to send a back-channel logout notice";
+        let results = ["delivered", "failed", "abandoned"];
+        Self {
+            settings: ArcSwap::from_pointee(settings),
+            refresh_keys: SealingKeys::new(std::slice::from_ref(&secrets.lookup_key)),
+            queries: GrantQueries::new(database),
+            http_client: HttpClient::default(),
+            notice_counter: metrics.create_counter("logout_notices", help, "result", results),
+        }
+    }
+
+    pub fn replace_settings(&self, settings: Settings) {
+        self.settings.store(Arc::new(settings));
+    }
+
+    /// Returns where a user enters the client `client_id`, if it has a web address.
+    pub fn find_application(&self, client_id: &str) -> Option<Application> {
+        let settings = self.settings.load();
+        let client = settings.clients.find(client_id)?;
+        let url = client.find_entry_url()?;
+        let host = &url[url::Position::BeforeHost..url::Position::AfterPort];
+        let name = client.name.clone().unwrap_or_else(|| host.to_owned());
+        Some(Application { name, url: url.into() })
+    }
+
+    fn get_settings(&self) -> Arc<Settings> {
+        self.settings.load_full()
+    }
+}
+
+impl Settings {
+    pub fn new(config: &Config, secrets: &Secrets) -> anyhow::Result<Self> {
+        let keys = SigningKeys::parse(&secrets.signing_keys)
+            .with_context(|| format!("{} is invalid", config.secrets_file.display()))?;
+        let clients = Clients::parse(&config.clients, &keys)?;
+        for client in clients.iter() {
+            for member in client.list_unknown_members() {
+                tracing::warn!(client = client.id, member, "a client has an unknown member");
+            }
+        }
+        let metadata = rules::discovery::build_metadata(&config.origin, &keys);
+        Ok(Self {
+            metadata_json: metadata.to_string().into(),
+            key_set_json: keys.build_key_set().to_string().into(),
+            client_keys: KeySetCache::new(&clients),
+            clients,
+            keys,
+        })
+    }
+}
+
+pub fn create_router() -> Router<Arc<Service>> {
+    let serve_document = |select: fn(&Settings) -> &Bytes| {
+        get(async move |State(service): State<Arc<Service>>| {
+            send_json(select(&service.oidc.settings.load()).clone())
+        })
+    };
+    let share = |router: MethodRouter<Arc<Service>>| {
+        router.options(answer_preflight).layer(axum::middleware::map_response(allow_scripts))
+    };
+    let metadata = share(serve_document(|settings| &settings.metadata_json));
+    Router::new()
+        .route("/.well-known/openid-configuration", metadata.clone())
+        .route("/.well-known/oauth-authorization-server", metadata)
+        .route(rules::JWKS_PATH, share(serve_document(|settings| &settings.key_set_json)))
+        .route(rules::AUTHORIZATION_PATH, get(authorize::authorize).post(authorize::redirect_form))
+        .route("/login/{id}", get(authorize::resume_authorization))
+        .route(rules::TOKEN_PATH, share(post(token::issue_tokens)))
+        .route(rules::REVOCATION_PATH, share(post(token::revoke_token)))
+        .route(rules::USERINFO_PATH, share(get(userinfo::get_claims).post(userinfo::get_claims)))
+        .route(rules::LOGOUT_PATH, get(logout::confirm_logout).post(authorize::redirect_form))
+        .route("/oidc/logout/{*name}", any(async || redirect_to(rules::LOGOUT_PATH)))
+}
+
+/// Runs the background jobs until `service.shutdown` is cancelled.
+pub async fn run_jobs(service: Arc<Service>) {
+    tokio::join!(notices::run_job(&service), idle_sessions::run_job(&service));
 }

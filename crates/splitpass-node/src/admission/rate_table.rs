@@ -33,11 +33,7 @@ impl RateTable {
     }
 
     /// Admits one event per `interval`, and those of `burst_duration` at once.
-    pub(super) fn with_interval(
-        interval: Duration,
-        burst_duration: Duration,
-        key: &[u8; 16],
-    ) -> Self {
+    pub fn with_interval(interval: Duration, burst_duration: Duration, key: &[u8; 16]) -> Self {
         Self {
             hasher: SipHasher13::new_with_key(key),
             full_times_ns: (0..SLOT_COUNT).map(|_| AtomicU64::new(0)).collect(),

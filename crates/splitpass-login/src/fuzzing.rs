@@ -1,0 +1,163 @@
+//! Entry points for fuzzing the private parsers. Each panics if it finds a bug.
+
+use std::path::Path;
+use std::sync::LazyLock;
+
+use aws_lc_rs::signature::Ed25519KeyPair;
+use http::{HeaderMap, HeaderValue};
+use serde_json::{Value, json};
+
+use crate::config::{Config, parse_json};
+use crate::http::find_cookie;
+use crate::oidc::rules::authentication::Credentials;
+use crate::oidc::rules::authorization::{
+    AuthorizationRequest, AuthorizationResponse, Login, ResponseTarget,
+};
+use crate::oidc::rules::clients::Clients;
+use crate::oidc::rules::dpop::{ProofContext, verify_proof};
+use crate::oidc::rules::keys::SigningKeys;
+use crate::oidc::rules::logout::find_return_url;
+use crate::oidc::rules::parameters::Parameters;
+use crate::oidc::rules::tokens::Hint;
+use crate::pages::ReturnPath;
+use crate::sealing::SealingKeys;
+use crate::secrets::{decode_base64url, encode_base64url};
+
+/// Well-formed inputs of [`parse_request`].
+pub const REQUEST_SEEDS: [&str; 5] = [
+    "client_id=web&response_type=code&scope=openid+email&nonce=n&state=s&max_age=60&prompt=login",
+    "client_id=app&redirect_uri=http://127.0.0.1:80/callback&response_type=code&scope=openid\
+     &response_mode=fragment&code_challenge_method=S256\
+     &code_challenge=E9Melhoa2OwvFrEMTJguCHaoeK1t8URWbuGJSstw-cM",
+    "client_id=web&client_secret=wrong&post_logout_redirect_uri=https://web.example/callback",
+    "Basic d2ViOndyb25n",
+    "a=b; name=/login/a?client=web",
+];
+/// Well-formed inputs of [`parse_jwt`].
+pub const JWT_SEEDS: [&str; 2] = [
+    concat!(
+        r#"{"alg":"Ed25519","typ":"dpop+jwt","jwk":{"kty":"OKP","crv":"Ed25519","#,
+        r#""x":"11qYAYKxCrfVS_7TyWQHOg7hcvPapiMlrwIaaPcHURo"}}"#,
+        "\n",
+        r#"{"jti":"1","htm":"GET","htu":"https://login.example/","iat":1800000000}"#,
+    ),
+    concat!(
+        r#"{"alg":"EdDSA","kid":"1"}"#,
+        "\n",
+        r#"{"iss":"keyed","sub":"keyed","aud":["https://login.example"],"exp":1800000060,"jti":"1"}"#,
+    ),
+];
+/// A well-formed input of [`parse_config`].
+pub const CONFIG_SEED: &str = r#"{
+    "origin": "https://login.example",
+    "mail": { "url": "smtps://mail.example", "from": "login@example.com" },
+    "trustedProxies": ["loopback", "10.0.0.0/255.0.0.0"],
+    "clients": [
+        { "client_id": "web", "client_secret": "0c1f2e7d9b", "id_token_signed_response_alg": "EdDSA",
+          "redirect_uris": ["https://web.example/callback"],
+          "post_logout_redirect_uris": ["https://web.example/callback"] },
+        { "client_id": "app", "application_type": "native", "token_endpoint_auth_method": "none",
+          "id_token_signed_response_alg": "EdDSA", "redirect_uris": ["http://127.0.0.1/callback"] },
+        { "client_id": "keyed", "token_endpoint_auth_method": "private_key_jwt", "grant_types": [],
+          "id_token_signed_response_alg": "EdDSA", "jwks": { "keys": [
+            { "kty": "OKP", "crv": "Ed25519", "x": "11qYAYKxCrfVS_7TyWQHOg7hcvPapiMlrwIaaPcHURo" }] } }
+    ]
+}"#;
+
+const ISSUER: &str = "https://login.example";
+const NOW: i64 = 1_800_000_000_000;
+/// From RFC 8037, appendix A.1.
+const PRIVATE_KEY: &str = "nWGxne_9WmC6hEr0kuwsxERJxWl7MmkZcDusAxyuf2A";
+const PUBLIC_KEY: &str = "11qYAYKxCrfVS_7TyWQHOg7hcvPapiMlrwIaaPcHURo";
+
+static KEYS: LazyLock<SigningKeys> = LazyLock::new(|| {
+    let jwk = json!({ "kty": "OKP", "crv": "Ed25519", "x": PUBLIC_KEY, "d": PRIVATE_KEY });
+    SigningKeys::parse(&[jwk]).expect("the key is valid")
+});
+static CLIENTS: LazyLock<Clients> = LazyLock::new(|| {
+    let config = Config::parse(CONFIG_SEED, Path::new("/")).expect("the seed is valid");
+    Clients::parse(&config.clients, &KEYS).expect("the seed's clients are valid")
+});
+
+/// Takes `bytes` for a query, a form and a header. No redirect may leave the listed URIs.
+pub fn parse_request(bytes: &[u8]) {
+    let parameters = Parameters::parse(bytes);
+    if let Ok((target, client)) = ResponseTarget::parse(&parameters, &CLIENTS) {
+        let request = AuthorizationRequest::parse(&parameters, target.clone(), client, NOW);
+        let login = Login { session_id: "session", subject: "user", time: NOW };
+        let result = request.map(|request| {
+            let code = request.create_code(login, [0; 16], NOW);
+            assert!(code.code_challenge.is_some() || (code.nonce.is_some() && !client.is_public()));
+            let _ = code.check_redemption(&parameters, client, None, NOW);
+            "code".to_owned()
+        });
+        check_redirect(&match target.build_response(ISSUER, result) {
+            AuthorizationResponse::Redirect(location) => location,
+            AuthorizationResponse::Form { action, .. } => action,
+        });
+    }
+    find_return_url(&parameters, None, &CLIENTS).inspect(|url| check_redirect(url.as_str()));
+
+    let text = String::from_utf8_lossy(bytes);
+    for (header, form) in [(Some(&*text), &Parameters::parse(b"")), (None, &parameters)] {
+        if let Ok((credentials, client)) = Credentials::parse(header, form, &CLIENTS) {
+            let _ = credentials.verify(client, client.jwks.as_ref(), ISSUER, NOW);
+        }
+    }
+    assert!(SealingKeys::new(&["key".to_owned()]).unseal::<u8>("purpose", &text).is_none());
+    let return_path = ReturnPath::parse(&text);
+    assert!(["/login/", "/account"].iter().any(|it| return_path.as_str().starts_with(it)));
+    if let Ok(value) = HeaderValue::from_bytes(bytes) {
+        let cookie = find_cookie(&HeaderMap::from_iter([(http::header::COOKIE, value)]), "name");
+        assert!(cookie.is_none_or(|value| !value.contains([';', ' '])));
+    }
+}
+
+/// Takes the lines of `bytes` for a JWT's header and claims. Only its true signature may be accepted.
+pub fn parse_jwt(bytes: &[u8]) {
+    let seed = decode_base64url(PRIVATE_KEY).expect("the key is valid");
+    let pair = Ed25519KeyPair::from_seed_unchecked(&seed).expect("the key is valid");
+    let parts: Vec<_> = bytes.splitn(2, |byte| *byte == b'\n').map(encode_base64url).collect();
+    let signed_text = parts.join(".");
+    for message in [&*signed_text, "another message"] {
+        let jwt = format!("{signed_text}.{}", encode_base64url(pair.sign(message.as_bytes())));
+        let context =
+            ProofContext { method: "GET", url: "https://login.example/", access_token: None };
+        // A proof brings its own key, and every signature is valid under some weak keys.
+        let _ = verify_proof(&jwt, &context, NOW);
+        let form = format!(
+            "client_assertion_type=urn:ietf:params:oauth:client-assertion-type:jwt-bearer\
+             &client_assertion={jwt}"
+        );
+        let parameters = Parameters::parse(form.as_bytes());
+        let is_assertion = Credentials::parse(None, &parameters, &CLIENTS)
+            .and_then(|(it, client)| it.verify(client, client.jwks.as_ref(), ISSUER, NOW))
+            .is_ok();
+        let is_hint = Hint::parse(&jwt, "keyed")
+            .is_some_and(|hint| KEYS.list_public_keys().any(|key| hint.is_signed_by(key)));
+        assert!(message == signed_text || !(is_assertion || is_hint));
+    }
+}
+
+/// Takes `bytes` for `login.json`, and the key of its third client for a signing key.
+pub fn parse_config(bytes: &[u8]) {
+    let text = String::from_utf8_lossy(bytes);
+    if let Ok(config) = Config::parse(&text, Path::new("/")) {
+        let clients = Clients::parse(&config.clients, &KEYS);
+        for url in clients.iter().flat_map(Clients::iter).filter_map(|it| it.find_entry_url()) {
+            assert!(matches!(url.scheme(), "http" | "https"));
+        }
+    }
+    if let Ok(document) = parse_json::<Value>(&text) {
+        let mut jwk = document["clients"][2]["jwks"]["keys"][0].clone();
+        jwk.as_object_mut().map(|members| members.insert("d".to_owned(), json!(PRIVATE_KEY)));
+        let _ = SigningKeys::parse(&[jwk]);
+    }
+}
+
+fn check_redirect(location: &str) {
+    assert!(HeaderValue::from_str(location).is_ok());
+    let url = url::Url::parse(location).expect("a redirect is absolute");
+    assert!(matches!(url.host_str(), Some("web.example" | "127.0.0.1")), "{location}");
+    assert_eq!((url.username(), url.path()), ("", "/callback"));
+}

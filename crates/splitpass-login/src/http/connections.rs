@@ -1,0 +1,172 @@
+//! Accepts connections, and runs TLS and HTTP on them.
+
+use std::convert::Infallible;
+use std::net::IpAddr;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::time::Duration;
+
+use http::header::CONNECTION;
+use http::{HeaderValue, Version};
+use hyper::server::conn::{http1, http2};
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use parking_lot::Mutex;
+use rustls::server::NoServerSessionStorage;
+use rustls::sign::SingleCertAndKey;
+use rustls::{CipherSuite, ServerConfig};
+use splitpass_server::service::{accept_connection, load_certified_key};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use super::Server;
+use super::requests::serve_request;
+use crate::config::TlsConfig;
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A load balancer must be the one that closes an idle connection. Google's waits for 600 s.
+const PROXY_IDLE_TIMEOUT: Duration = Duration::from_secs(620);
+const KEEP_ALIVE_HEADER: HeaderValue = HeaderValue::from_static("timeout=620");
+/// With TLS, each browser has a connection. This covers the typing of a password.
+const BROWSER_IDLE_TIMEOUT: Duration = Duration::from_secs(75);
+/// The idle timeout while few connections are free, or before a connection's first request.
+const SHORT_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long a request that is under way when the service stops may take to arrive.
+const DRAIN_DELAY: Duration = Duration::from_millis(500);
+/// How long a closing connection waits for its responses.
+pub const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_HEADER_BYTES: u32 = 32 << 10;
+const MAX_STREAM_COUNT: u32 = 128;
+
+pub fn load_tls_acceptor(files: &TlsConfig) -> anyhow::Result<TlsAcceptor> {
+    let key = load_certified_key(&files.certificate_file, &files.key_file)?;
+    let mut provider = rustls::crypto::aws_lc_rs::default_provider();
+    // Its SHA-384 has no instructions on x86, and every TLS 1.3 client has AES-128 with SHA-256.
+    provider.cipher_suites.retain(|suite| suite.suite() != CipherSuite::TLS13_AES_256_GCM_SHA384);
+    let mut config = ServerConfig::builder_with_provider(Arc::new(provider))
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_cert_resolver(Arc::new(SingleCertAndKey::from(key)));
+    // A browser rarely returns to the same instance while a ticket is valid.
+    config.session_storage = Arc::new(NoServerSessionStorage {});
+    config.send_tls13_tickets = 0;
+    config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+    Ok(TlsAcceptor::from(Arc::new(config)))
+}
+
+/// Serves `listener` until the service stops, and then those connections that the kernel has queued.
+pub async fn accept_connections(server: Arc<Server>, listener: TcpListener) {
+    let start_connection = |stream, address: std::net::SocketAddr| {
+        let Some(permit) = server.connections.try_acquire() else {
+            return server.refusals.increment("connection");
+        };
+        let task_server = Arc::clone(&server);
+        server.tasks.spawn(async move {
+            serve_connection(task_server, stream, address.ip().to_canonical()).await;
+            drop(permit);
+        });
+    };
+    let accept = || accept_connection(|| listener.accept());
+    while let Some((stream, address)) = server.service.shutdown.run_until_cancelled(accept()).await
+    {
+        start_connection(stream, address);
+    }
+    // Closing the listener would reset them.
+    let Ok(listener) = listener.into_std() else { return };
+    while let Ok((stream, address)) = listener.accept() {
+        if let Ok(stream) = stream.set_nonblocking(true).and_then(|()| TcpStream::from_std(stream))
+        {
+            start_connection(stream, address);
+        }
+    }
+}
+
+async fn serve_connection(server: Arc<Server>, stream: TcpStream, address: IpAddr) {
+    let Some(acceptor) = server.tls.load_full() else {
+        return serve_http(server, stream, address, false).await;
+    };
+    // The state of a handshake is large, and an idle connection should not keep its memory.
+    let handshake = Box::pin(timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)));
+    if let Ok(Ok(stream)) = handshake.await {
+        let is_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
+        serve_http(server, Box::new(stream), address, is_http2).await;
+    }
+}
+
+async fn serve_http(
+    server: Arc<Server>,
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    address: IpAddr,
+    is_http2: bool,
+) {
+    let last_request_time = Mutex::new(None);
+    let has_proxy = server.service.config.tls.is_none() || server.is_trusted_proxy(address);
+    let service = service_fn(|request: http::Request<_>| {
+        *last_request_time.lock() = Some(Instant::now());
+        let (server, version) = (Arc::clone(&server), request.version());
+        async move {
+            let mut response = serve_request(&server, address, request).await;
+            if version == Version::HTTP_11 && server.service.shutdown.is_cancelled() {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            } else if version == Version::HTTP_11 && has_proxy {
+                response.headers_mut().insert("keep-alive", KEEP_ALIVE_HEADER);
+            }
+            Ok::<_, Infallible>(response)
+        }
+    });
+    let idle_timeout = if has_proxy { PROXY_IDLE_TIMEOUT } else { BROWSER_IDLE_TIMEOUT };
+    let end = async {
+        let idleness = wait_until_idle(&server, &last_request_time, idle_timeout);
+        let is_stopping = server.service.shutdown.run_until_cancelled(idleness).await.is_none();
+        // HTTP/1.1 cannot tell a client to stop sending, except in a response.
+        if is_stopping && !is_http2 {
+            sleep(DRAIN_DELAY).await;
+        }
+    };
+    if is_http2 {
+        let connection = http2::Builder::new(TokioExecutor::new())
+            .max_concurrent_streams(MAX_STREAM_COUNT)
+            .max_header_list_size(MAX_HEADER_BYTES)
+            .serve_connection(TokioIo::new(stream), service);
+        run_until(Box::pin(connection).as_mut(), end, |it| it.graceful_shutdown()).await;
+    } else {
+        let connection = http1::Builder::new()
+            .max_buf_size(MAX_HEADER_BYTES as usize)
+            .header_read_timeout(None)
+            .serve_connection(TokioIo::new(stream), service);
+        run_until(pin!(connection), end, |it| it.graceful_shutdown()).await;
+    }
+}
+
+async fn run_until<Connection: Future>(
+    mut connection: Pin<&mut Connection>,
+    end: impl Future<Output = ()>,
+    start_closing: impl FnOnce(Pin<&mut Connection>),
+) {
+    tokio::select! {
+        biased;
+        _ = &mut connection => return,
+        () = end => start_closing(connection.as_mut()),
+    }
+    let _ = timeout(CLOSE_TIMEOUT, connection).await;
+}
+
+async fn wait_until_idle(
+    server: &Server,
+    last_request_time: &Mutex<Option<Instant>>,
+    idle_timeout: Duration,
+) {
+    let mut check_time = Instant::now() + SHORT_IDLE_TIMEOUT;
+    loop {
+        sleep_until(check_time).await;
+        let limit = &server.connections;
+        let is_crowded = limit.get_open_count() > limit.get_max_count() / 4 * 3;
+        let timeout = if is_crowded { SHORT_IDLE_TIMEOUT } else { idle_timeout };
+        if last_request_time.lock().is_none_or(|time| time.elapsed() >= timeout) {
+            return;
+        }
+        check_time = Instant::now() + SHORT_IDLE_TIMEOUT;
+    }
+}

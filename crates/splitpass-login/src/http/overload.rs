@@ -1,0 +1,151 @@
+//! Refuses new logins while the CPU or the database cannot keep up, so that those in progress finish.
+//!
+//! `journal/login-overload.md` has the measurements.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI32, AtomicUsize};
+use std::time::{Duration, Instant};
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(10);
+/// A longer wait in the scheduler's queues means that the workers have no spare time.
+const MAX_SCHEDULING_DELAY: Duration = Duration::from_millis(20);
+/// For each worker. At full load, these are the requests of about a fifth of a second.
+const MAX_PENDING_COUNT: usize = 512;
+/// Beyond this multiple, every request is refused, which bounds the memory.
+const HARD_LIMIT_FACTOR: usize = 16;
+/// The level after a calm period. A shorter burst than its 10 probes refuses nothing.
+const MIN_LEVEL: i32 = -20;
+/// From 0 to 100 the level is the percentage of refused logins, and above that also of lookups.
+const MAX_LEVEL: i32 = 200;
+
+/// The order in which requests are refused.
+#[derive(Clone, Copy)]
+pub enum Priority {
+    /// The page that begins a login.
+    NewLogin,
+    /// The first request after a password was typed. The operators have done no work for it yet.
+    Lookup,
+    InProgress,
+}
+
+pub struct OverloadControl {
+    level: AtomicI32,
+    pending_count: AtomicUsize,
+    max_pending_count: usize,
+}
+
+/// A request whose body has arrived, and whose response is not ready.
+pub struct PendingRequest(Arc<OverloadControl>);
+
+impl OverloadControl {
+    /// Starts a thread that probes the current runtime until the result is dropped.
+    pub fn start() -> std::io::Result<Arc<Self>> {
+        let runtime = tokio::runtime::Handle::current();
+        let control = Arc::new(Self::new(runtime.metrics().num_workers()));
+        let weak_control = Arc::downgrade(&control);
+        std::thread::Builder::new().name("overload".to_owned()).spawn(move || {
+            while let Some(control) = weak_control.upgrade() {
+                let (start_time, (sender, receiver)) = (Instant::now(), std::sync::mpsc::channel());
+                // The task passes through the shared queue, and then through a worker's own.
+                runtime.spawn(async move {
+                    tokio::task::yield_now().await;
+                    sender.send(())
+                });
+                let _ = receiver.recv();
+                control.record_probe(start_time.elapsed());
+                std::thread::sleep(PROBE_INTERVAL.saturating_sub(start_time.elapsed()));
+            }
+        })?;
+        Ok(control)
+    }
+
+    pub fn admits(&self, priority: Priority) -> bool {
+        let level = self.level.load(Relaxed);
+        let refused_percentage = match priority {
+            Priority::NewLogin => level,
+            Priority::Lookup => level - 100,
+            Priority::InProgress => 0,
+        };
+        (refused_percentage <= 0 || rand::random_range(0..100) >= refused_percentage)
+            && self.get_pending_count() < HARD_LIMIT_FACTOR * self.max_pending_count
+    }
+
+    pub fn track_request(self: &Arc<Self>) -> PendingRequest {
+        self.pending_count.fetch_add(1, Relaxed);
+        PendingRequest(Arc::clone(self))
+    }
+
+    pub fn get_pending_count(&self) -> usize {
+        self.pending_count.load(Relaxed)
+    }
+
+    fn new(worker_count: usize) -> Self {
+        Self {
+            level: AtomicI32::new(MIN_LEVEL),
+            pending_count: AtomicUsize::new(0),
+            max_pending_count: worker_count * MAX_PENDING_COUNT,
+        }
+    }
+
+    fn record_probe(&self, delay: Duration) {
+        // One pause of the process is no overload, however long it is.
+        let step = match delay.div_duration_f32(MAX_SCHEDULING_DELAY) {
+            ratio if ratio > 1.0 => (2.0 * ratio).min(10.0) as i32,
+            _ if self.get_pending_count() > self.max_pending_count => 2,
+            _ => -1,
+        };
+        self.level.store((self.level.load(Relaxed) + step).clamp(MIN_LEVEL, MAX_LEVEL), Relaxed);
+    }
+}
+
+impl Drop for PendingRequest {
+    fn drop(&mut self) {
+        self.0.pending_count.fetch_sub(1, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns whether all, and whether any, of many requests of each priority are admitted.
+    fn list_admissions(control: &OverloadControl) -> [(bool, bool); 3] {
+        [Priority::NewLogin, Priority::Lookup, Priority::InProgress].map(|priority| {
+            let admitted_count = (0..1000).filter(|_| control.admits(priority)).count();
+            (admitted_count == 1000, admitted_count > 0)
+        })
+    }
+
+    const ALL: (bool, bool) = (true, true);
+    const SOME: (bool, bool) = (false, true);
+    const NONE: (bool, bool) = (false, false);
+
+    #[test]
+    fn refuses_new_logins_first_and_recovers() {
+        let control = OverloadControl::new(1);
+        let record_probes = |count, delay_ms| {
+            (0..count).for_each(|_| control.record_probe(Duration::from_millis(delay_ms)));
+            list_admissions(&control)
+        };
+        assert_eq!(record_probes(1, 60_000), [ALL; 3]);
+        assert_eq!(record_probes(30, 25), [SOME, ALL, ALL]);
+        assert_eq!(record_probes(50, 25), [NONE, SOME, ALL]);
+        assert_eq!(record_probes(50, 25), [NONE, NONE, ALL]);
+        assert_eq!(record_probes(200, 1), [ALL; 3]);
+    }
+
+    #[test]
+    fn counts_requests_that_wait_for_the_database() {
+        let control = Arc::new(OverloadControl::new(1));
+        let mut requests: Vec<_> =
+            (0..=MAX_PENDING_COUNT).map(|_| control.track_request()).collect();
+        (0..60).for_each(|_| control.record_probe(Duration::ZERO));
+        assert_eq!(list_admissions(&control), [NONE, ALL, ALL]);
+        requests.resize_with(HARD_LIMIT_FACTOR * MAX_PENDING_COUNT, || control.track_request());
+        assert_eq!(list_admissions(&control), [NONE; 3]);
+        drop(requests);
+        (0..100).for_each(|_| control.record_probe(Duration::ZERO));
+        assert_eq!(list_admissions(&control), [ALL; 3]);
+    }
+}

@@ -1,0 +1,266 @@
+//! The authorization endpoint, and the login page of a request.
+//!
+//! A request that waits for a login is sealed in its page, and in a cookie for its path `/login/ID`,
+//! to which a flow returns from other pages and tabs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use aws_lc_rs::digest;
+use axum::extract::{Path, State};
+use axum::response::{Html, IntoResponse, Response};
+use base64::Engine as _;
+use base64::prelude::BASE64_STANDARD;
+use bytes::Bytes;
+use http::header::{CONTENT_SECURITY_POLICY, SET_COOKIE};
+use http::{HeaderMap, HeaderValue, StatusCode, Uri};
+
+use super::rules::authorization::{
+    AuthorizationRequest, AuthorizationResponse, Login, REQUEST_LIFETIME_MS, ResponseTarget,
+};
+use super::rules::clients::Client;
+use super::rules::error::OAuthCode::*;
+use super::rules::error::{OAuthError, Result};
+use super::rules::parameters::Parameters;
+use super::{hints, responses::has_form};
+use crate::accounts::{Session, confirm_session, find_unconfirmed_session};
+use crate::database::Store;
+use crate::error::{ApiError, ErrorCode};
+use crate::http::{Browser, FailureCode, escape_html, find_cookie, format_cookie};
+use crate::pages::{Page, ReturnPath, encode_parameter, redirect_to};
+use crate::secrets::encode_base64url;
+use crate::service::Service;
+use crate::time::get_time_ms;
+
+pub(super) const CODE_PURPOSE: &str = "authorization code";
+const REQUEST_PURPOSE: &str = "authorization request";
+/// A longer request is stored. Browsers drop a cookie above 4 KiB, and by default nginx refuses a
+/// response whose headers together exceed that.
+const MAX_COOKIE_LENGTH: usize = 1024;
+const MAX_FORM_LENGTH: usize = 14 << 10;
+const SUBMIT_SCRIPT: &str = "document.forms[0].submit()";
+
+/// The ID in a request's path, and the request.
+type PendingRequest = (String, AuthorizationRequest);
+
+/// The end of an authorization request.
+pub struct Redirect {
+    /// The application's redirect URI, with a code.
+    pub location: String,
+    /// A value of `Set-Cookie`.
+    pub cookie: HeaderValue,
+}
+
+/// Completes the request of a login page, for the `session` that its login has just committed.
+///
+/// After `None`, the page goes to its return path, which handles every case.
+pub fn finish_authorization(service: &Service, text: &str, session: &Session) -> Option<Redirect> {
+    let (id, request) = unseal_request(service, text)?;
+    request.accepts_login(describe_login(session)).then_some(())?;
+    let code = issue_code(service, &request, session);
+    match request.target.build_response(&service.config.origin, Ok(code)) {
+        AuthorizationResponse::Redirect(location) => {
+            Some(Redirect { location, cookie: format_request_cookie(service, &id, None) })
+        }
+        AuthorizationResponse::Form { .. } => None,
+    }
+}
+
+pub(super) async fn authorize(
+    State(service): State<Arc<Service>>,
+    browser: Browser,
+    uri: Uri,
+) -> Result<Response, ApiError> {
+    let settings = service.oidc.get_settings();
+    let parameters = Parameters::parse(uri.query().unwrap_or_default().as_bytes());
+    let (target, client) = match ResponseTarget::parse(&parameters, &settings.clients) {
+        Ok(parsed) => parsed,
+        Err(error) => return Ok(show_error(&error)),
+    };
+    let request = match parse_request(&service, &parameters, target.clone(), client).await {
+        Ok(request) => request,
+        Err(error) => return Ok(respond(&service, &target, Err(error))),
+    };
+    match try_authorize(&service, &browser, &request).await {
+        Some(response) => Ok(response),
+        None => start_login(&service, request).await,
+    }
+}
+
+/// Serves `/login/ID`.
+pub(super) async fn resume_authorization(
+    State(service): State<Arc<Service>>,
+    Path(id): Path<String>,
+    (browser, uri, headers): (Browser, Uri, HeaderMap),
+) -> Result<Response, ApiError> {
+    let return_path = ReturnPath::parse(uri.path_and_query().map_or("", |it| it.as_str()));
+    let text = match find_cookie(&headers, get_cookie_name(&service)) {
+        Some(key) if key.starts_with('.') => get_store(&service).get(&key).await?,
+        text => text,
+    };
+    let pending = text.as_deref().and_then(|text| unseal_request(&service, text));
+    let Some((_, request)) = pending.filter(|(sealed_id, _)| *sealed_id == id) else {
+        // It has expired, another tab has completed it, or it began in another browser. The account
+        // page links to the client in the query, which a login must therefore keep.
+        return Ok(match find_unconfirmed_session(&service, &browser).await? {
+            Some(_) => {
+                redirect_to(&uri.query().map_or("/account".into(), |it| format!("/account?{it}")))
+            }
+            None => Page::create_login(return_path).into_response(),
+        });
+    };
+    Ok(match try_authorize(&service, &browser, &request).await {
+        Some(response) => {
+            ([(SET_COOKIE, format_request_cookie(&service, &id, None))], response).into_response()
+        }
+        None => Page::Login { return_path, authorization_request: text }.into_response(),
+    })
+}
+
+/// A browser omits `SameSite=Lax` cookies from another site's POST, but sends them with this GET.
+pub(super) async fn redirect_form(uri: Uri, headers: HeaderMap, body: Bytes) -> Response {
+    if body.len() > MAX_FORM_LENGTH {
+        return ErrorCode::InvalidRequest.into_response();
+    }
+    let pairs = form_urlencoded::parse(if has_form(&headers) { &body } else { &[] });
+    let query = form_urlencoded::Serializer::new(String::new()).extend_pairs(pairs).finish();
+    redirect_to(&format!("{}?{query}", uri.path()))
+}
+
+async fn parse_request(
+    service: &Service,
+    parameters: &Parameters<'_>,
+    target: ResponseTarget,
+    client: &Client,
+) -> Result<AuthorizationRequest> {
+    let mut request = AuthorizationRequest::parse(parameters, target, client, get_time_ms())?;
+    if let Some(text) = parameters.find("id_token_hint")? {
+        let hint = hints::verify_hint(service, text).await?;
+        let hint =
+            hint.filter(|hint| hint.get_client_id() == Some(&client.id)).ok_or_else(|| {
+                InvalidRequest.describe("id_token_hint is not an ID token of this client")
+            })?;
+        request.required_subject = Some(hint.sub);
+    }
+    Ok(request)
+}
+
+/// Returns `None` if the user must log in first.
+async fn try_authorize(
+    service: &Service,
+    browser: &Browser,
+    request: &AuthorizationRequest,
+) -> Option<Response> {
+    let result = match find_accepted_session(service, browser, request).await {
+        Ok(Some(session)) => Ok(issue_code(service, request, &session)),
+        Ok(None) if request.is_silent => Err(LoginRequired.describe("the user must log in")),
+        Ok(None) => return None,
+        Err(error) => Err(error.into()),
+    };
+    Some(respond(service, &request.target, result))
+}
+
+async fn find_accepted_session(
+    service: &Service,
+    browser: &Browser,
+    request: &AuthorizationRequest,
+) -> Result<Option<Session>, ApiError> {
+    let session = find_unconfirmed_session(service, browser).await?;
+    let Some(session) = session.filter(|it| request.accepts_login(describe_login(it))) else {
+        return Ok(None);
+    };
+    Ok(confirm_session(service, &session).await?.then_some(session))
+}
+
+async fn start_login(
+    service: &Service,
+    request: AuthorizationRequest,
+) -> Result<Response, ApiError> {
+    let id = encode_base64url(rand::random::<[u8; 16]>());
+    let path = format!("/login/{id}?client={}", encode_parameter(&request.target.client_id));
+    let text = service.seal(REQUEST_PURPOSE, &(&id, &request));
+    let cookie = if text.len() <= MAX_COOKIE_LENGTH {
+        format_request_cookie(service, &id, Some(&text))
+    } else {
+        let key = format!(".{}", crate::secrets::create_secret());
+        get_store(service).set(&key, &text, REQUEST_LIFETIME_MS, None).await?;
+        format_request_cookie(service, &id, Some(&key))
+    };
+    // A reload of this URL would be a new request, which an earlier login might not satisfy.
+    let response = match request.accepts_any_login() {
+        true => {
+            let return_path = ReturnPath::parse(&path);
+            Page::Login { return_path, authorization_request: Some(text) }.into_response()
+        }
+        false => redirect_to(&path),
+    };
+    Ok(([(SET_COOKIE, cookie)], response).into_response())
+}
+
+fn unseal_request(service: &Service, text: &str) -> Option<PendingRequest> {
+    let clients = &service.oidc.settings.load().clients;
+    let pending: PendingRequest = service.unseal(REQUEST_PURPOSE, text)?;
+    pending.1.is_current(clients, get_time_ms()).then_some(pending)
+}
+
+fn issue_code(service: &Service, request: &AuthorizationRequest, session: &Session) -> String {
+    let code = request.create_code(describe_login(session), rand::random(), get_time_ms());
+    service.seal(CODE_PURPOSE, &code)
+}
+
+fn describe_login(session: &Session) -> Login<'_> {
+    Login { session_id: &session.id, subject: &session.account_id, time: session.login_time }
+}
+
+fn respond(service: &Service, target: &ResponseTarget, result: Result<String>) -> Response {
+    let failure_code = result.as_ref().err().map(|error| FailureCode(error.code.into()));
+    let mut response = match target.build_response(&service.config.origin, result) {
+        AuthorizationResponse::Redirect(location) => redirect_to(&location),
+        AuthorizationResponse::Form { action, fields } => render_form(&action, &fields),
+    };
+    failure_code.map(|code| response.extensions_mut().insert(code));
+    response
+}
+
+/// OAuth 2.0 Form Post Response Mode.
+fn render_form(action: &str, fields: &[(&str, String)]) -> Response {
+    let render_input = |(name, value): &(&str, String)| {
+        format!(r#"<input type="hidden" name="{name}" value="{}">"#, escape_html(value))
+    };
+    let html = format!(
+        "<!doctype html><html lang=\"en\"><meta charset=\"utf-8\"><title>Logging in</title>\
+         <form method=\"post\" action=\"{}\">{}<noscript><button>Continue</button></noscript></form>\
+         <script>{SUBMIT_SCRIPT}</script></html>",
+        escape_html(action),
+        fields.iter().map(render_input).collect::<String>(),
+    );
+    let hash = BASE64_STANDARD.encode(digest::digest(&digest::SHA256, SUBMIT_SCRIPT.as_bytes()));
+    let policy = format!(
+        "default-src 'none';script-src 'sha256-{hash}';base-uri 'none';frame-ancestors 'none'"
+    );
+    ([(CONTENT_SECURITY_POLICY, policy)], Html(html)).into_response()
+}
+
+fn show_error(error: &OAuthError) -> Response {
+    let text = format!("Return to the application and try again. Details: {}", error.description);
+    let page = Page::Message { title: "This request failed", text, can_log_out: false };
+    let mut response = (StatusCode::BAD_REQUEST, page).into_response();
+    response.extensions_mut().insert(FailureCode(error.code.into()));
+    response
+}
+
+/// `None` deletes the cookie.
+fn format_request_cookie(service: &Service, id: &str, value: Option<&str>) -> HeaderValue {
+    let lifetime = Duration::from_millis(value.map_or(0, |_| REQUEST_LIFETIME_MS as u64));
+    let (name, path) = (get_cookie_name(service), format!("/login/{id}"));
+    format_cookie(&service.config, name, value.unwrap_or_default(), &path, Some(lifetime))
+}
+
+/// Another host that sets it gains nothing over a link to its own authorization request.
+fn get_cookie_name(service: &Service) -> &'static str {
+    if service.config.is_https() { "__Secure-login-request" } else { "login-request" }
+}
+
+fn get_store(service: &Service) -> Store<'_> {
+    Store::new(&service.database, "authorization-request")
+}

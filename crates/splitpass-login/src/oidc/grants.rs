@@ -1,0 +1,153 @@
+//! The table `grants`: one row for each redeemed code, which all of its tokens need.
+
+use const_format::{concatcp, str_replace};
+
+use super::rules::tokens::{AuthorizationCode, Grant, RefreshToken};
+use crate::accounts::{SESSION_COLUMNS, SESSION_CONDITION, Session, confirm_session};
+use crate::database::{BatchQuery, Batcher, Database, Row, params};
+use crate::error::ApiError;
+use crate::log::log_error;
+use crate::service::Service;
+use crate::time::get_time_ms;
+
+const SESSION_TABLES: &str = "sessions JOIN accounts ON accounts.id = sessions.account_id";
+
+/// Builds both forms of a read, in which `$1` to `$3` are the arguments of one call.
+macro_rules! define_read {
+    ($($sql:expr),+ $(,)?) => {{
+        const SQL: &str = concatcp!($($sql),+);
+        BatchQuery {
+            // `OFFSET 0` keeps the planner from replacing the index probes with a scan.
+            postgresql: concatcp!(
+                "SELECT result.*, input.index
+                FROM unnest($1, $2, $3) WITH ORDINALITY AS input (value_1, value_2, value_3, index)
+                CROSS JOIN LATERAL (",
+                str_replace!(SQL, "$", "input.value_"),
+                " OFFSET 0) AS result"
+            ),
+            sqlite: SQL,
+        }
+    }};
+}
+
+const FIND_CODE_SESSION: BatchQuery = define_read!(
+    "SELECT ",
+    SESSION_COLUMNS,
+    ", (SELECT min(grants.expiry_time) FROM grants
+        WHERE session_id = sessions.id AND client_id = $2) AS grant_expiry_time FROM ",
+    SESSION_TABLES,
+    " WHERE sessions.id = $1 AND sessions.expiry_time > $3 AND ",
+    SESSION_CONDITION,
+);
+
+const FIND_GRANT_SESSION: BatchQuery = define_read!(
+    "SELECT ",
+    SESSION_COLUMNS,
+    " FROM ",
+    SESSION_TABLES,
+    " JOIN grants ON grants.session_id = sessions.id
+    WHERE grants.id = $1 AND client_id = $2 AND is_revoked = 0 AND sessions.expiry_time > $3 AND ",
+    SESSION_CONDITION,
+);
+
+/// The lock makes a concurrent logout see the new row, or this statement see the logout.
+const INSERT_GRANT: BatchQuery = BatchQuery {
+    postgresql: "WITH input AS (
+            SELECT * FROM unnest($1, $2, $3, $4)
+            WITH ORDINALITY AS input (session_id, id, client_id, expiry_time, index)),
+        inserted AS (
+            INSERT INTO grants (id, session_id, sid, account_id, client_id, expiry_time)
+            SELECT id, session_id, session_id, account_id, client_id, expiry_time FROM input
+            CROSS JOIN LATERAL (SELECT account_id FROM sessions
+                WHERE id = input.session_id AND account_id IS NOT NULL FOR SHARE) AS session
+            ON CONFLICT DO NOTHING RETURNING id)
+        SELECT min(index) FROM (SELECT id, index FROM input UNION ALL SELECT id, NULL FROM inserted)
+            AS ids GROUP BY id HAVING count(*) > count(index)",
+    sqlite: "INSERT INTO grants (id, session_id, sid, account_id, client_id, expiry_time)
+        SELECT $2, id, id, account_id, $3, $4 FROM sessions WHERE id = $1 AND account_id IS NOT NULL
+        ON CONFLICT DO NOTHING RETURNING id",
+};
+
+const ROTATE_TOKEN: BatchQuery = BatchQuery {
+    postgresql: "UPDATE grants SET refresh_token_id = token_id
+        FROM unnest($1, $2, $3) WITH ORDINALITY AS input (id, token_id, parent_id, index)
+        WHERE grants.id = input.id AND refresh_token_id IN (token_id, parent_id) RETURNING index",
+    sqlite: "UPDATE grants SET refresh_token_id = $2
+        WHERE id = $1 AND refresh_token_id IN ($2, $3) RETURNING id",
+};
+
+pub struct GrantQueries {
+    find_code_session: Batcher,
+    find_grant_session: Batcher,
+    insert_grant: Batcher,
+    rotate_token: Batcher,
+}
+
+impl GrantQueries {
+    pub fn new(database: &Database) -> Self {
+        Self {
+            find_code_session: Batcher::new(database, FIND_CODE_SESSION),
+            find_grant_session: Batcher::new(database, FIND_GRANT_SESSION),
+            insert_grant: Batcher::new(database, INSERT_GRANT),
+            rotate_token: Batcher::new(database, ROTATE_TOKEN),
+        }
+    }
+}
+
+/// Returns the code's confirmed session, unless that has ended or the code was redeemed before.
+///
+/// The session is confirmed first, so an outage of the operators uses up no code.
+pub async fn redeem_code(
+    service: &Service,
+    AuthorizationCode { grant, session_id, .. }: &AuthorizationCode,
+) -> Result<Option<Session>, ApiError> {
+    let (queries, now) = (&service.oidc.queries, get_time_ms());
+    let row = queries.find_code_session.run(params![session_id, &grant.client_id, now]).await?;
+    let Some((row, session)) = row.as_ref().zip(confirm_row(service, row.as_ref()).await?) else {
+        return Ok(None);
+    };
+    let values =
+        params![session_id, grant.derive_id(), &grant.client_id, grant.get_expiry_time(now)];
+    if queries.insert_grant.run(values).await?.is_none() {
+        // RFC 6749, section 4.1.2.
+        revoke_grant(service, grant).await?;
+        return Ok(None);
+    }
+    // The new row suffices for the client's logout notice.
+    if row.get::<Option<i64>>("grant_expiry_time")?.is_some_and(|time| time < now) {
+        let sql =
+            "DELETE FROM grants WHERE session_id = $1 AND client_id = $2 AND expiry_time < $3";
+        let result =
+            service.database.execute(sql, params![session_id, &grant.client_id, now]).await;
+        if let Err(error) = result {
+            log_error("cannot delete expired grants", &error.into());
+        }
+    }
+    Ok(Some(session))
+}
+
+/// Returns the confirmed session of `grant`, unless either has ended.
+pub async fn find_session(service: &Service, grant: &Grant) -> Result<Option<Session>, ApiError> {
+    let values = params![grant.derive_id(), &grant.client_id, get_time_ms()];
+    confirm_row(service, service.oidc.queries.find_grant_session.run(values).await?.as_ref()).await
+}
+
+/// Records the use of a rotating token, and returns whether that is valid.
+pub async fn use_refresh_token(service: &Service, token: &RefreshToken) -> Result<bool, ApiError> {
+    let values = params![token.grant.derive_id(), token.id, token.parent_id];
+    // A batch updates a row once, so it may have skipped a valid repetition.
+    Ok(service.oidc.queries.rotate_token.run(values.clone()).await?.is_some()
+        || service.database.query_optional(ROTATE_TOKEN.sqlite, values).await?.is_some())
+}
+
+/// Keeps the row, because the application may still have a session of its own.
+pub async fn revoke_grant(service: &Service, grant: &Grant) -> Result<(), ApiError> {
+    let sql = "UPDATE grants SET is_revoked = 1 WHERE id = $1 AND is_revoked = 0";
+    service.database.execute(sql, params![grant.derive_id()]).await?;
+    Ok(())
+}
+
+async fn confirm_row(service: &Service, row: Option<&Row>) -> Result<Option<Session>, ApiError> {
+    let Some(session) = row.map(Session::from_row).transpose()? else { return Ok(None) };
+    Ok(confirm_session(service, &session).await?.then_some(session))
+}

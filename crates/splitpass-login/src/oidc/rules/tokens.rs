@@ -1,0 +1,269 @@
+//! Codes and tokens, and the conditions on their use. Times are milliseconds since 1970.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use itertools::Itertools as _;
+use serde::{Deserialize, Serialize};
+
+use super::authorization::select_redirect_uri;
+use super::clients::{Client, GrantType};
+use super::error::OAuthCode::*;
+use super::error::Result;
+use super::jws::{Audience, Jwt};
+use super::parameters::Parameters;
+use crate::secrets::{encode_base64url, hash_secret};
+
+pub const ACCESS_TOKEN_LIFETIME_SECONDS: i64 = 3600;
+pub const ID_TOKEN_TYPE: &str = "JWT";
+const ID_TOKEN_LIFETIME_SECONDS: i64 = 600;
+/// Outlasts a code and the access token that it gives.
+const GRANT_LIFETIME_MS: i64 = 2 * ACCESS_TOKEN_LIFETIME_SECONDS * 1000;
+
+/// A set of the scopes that the service knows.
+#[derive(BorshDeserialize, BorshSerialize, Clone, Copy, Debug, PartialEq)]
+pub struct Scopes(u8);
+
+/// What one authorization request has given a client. Each of its codes and tokens has a copy.
+#[derive(BorshDeserialize, BorshSerialize, Clone)]
+pub struct Grant {
+    /// The database holds only [`Self::derive_id`], so its reader cannot build a token even with
+    /// the service's keys.
+    pub secret: String,
+    pub client_id: String,
+    pub scopes: Scopes,
+    pub login_time: Option<i64>,
+    /// Of the DPoP key without which this copy is useless.
+    pub key_thumbprint: Option<String>,
+}
+
+#[derive(BorshDeserialize, BorshSerialize)]
+pub struct AuthorizationCode {
+    pub grant: Grant,
+    pub session_id: String,
+    pub redirect_uri: String,
+    pub nonce: Option<String>,
+    pub code_challenge: Option<String>,
+    pub expiry_time: i64,
+}
+
+#[derive(BorshDeserialize, BorshSerialize)]
+pub struct AccessToken {
+    pub grant: Grant,
+    pub expiry_time: i64,
+}
+
+/// A rotating token is valid while the last one that its grant has accepted is itself or its parent.
+/// So a client can repeat a refresh whose response was lost, and any other reuse shows a theft.
+#[derive(BorshDeserialize, BorshSerialize)]
+pub struct RefreshToken {
+    pub grant: Grant,
+    pub id: i64,
+    /// 0 in a grant's first token.
+    pub parent_id: i64,
+}
+
+#[derive(Serialize)]
+pub struct IdTokenClaims<'a> {
+    iss: &'a str,
+    sub: &'a str,
+    aud: &'a str,
+    sid: &'a str,
+    iat: i64,
+    exp: i64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    auth_time: Option<i64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub nonce: Option<&'a str>,
+}
+
+/// The claims of an `id_token_hint`, which may have expired.
+#[derive(Deserialize)]
+pub struct Hint {
+    iss: String,
+    aud: Audience,
+    pub sub: String,
+    /// Only a logout token has it.
+    events: Option<serde::de::IgnoredAny>,
+}
+
+impl Scopes {
+    pub const OPENID: Self = Self(1);
+    pub const EMAIL: Self = Self(2);
+    pub const OFFLINE_ACCESS: Self = Self(4);
+    pub const ALL: Self = Self(7);
+    const NAMES: [(&str, Self); 3] = [
+        ("openid", Self::OPENID),
+        ("email", Self::EMAIL),
+        ("offline_access", Self::OFFLINE_ACCESS),
+    ];
+
+    /// Ignores unknown names (OpenID Connect Core, section 3.1.2.1).
+    pub fn parse(text: &str) -> Self {
+        let find_scope = |name| Self::NAMES.into_iter().find(|(known, _)| *known == name);
+        let scopes = text.split_ascii_whitespace().filter_map(find_scope);
+        Self(scopes.fold(0, |bits, (_, scope)| bits | scope.0))
+    }
+
+    pub fn contains(self, other: Self) -> bool {
+        self.0 & other.0 == other.0
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    pub fn remove(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+
+    pub fn list_names(self) -> impl Iterator<Item = &'static str> {
+        Self::NAMES.into_iter().filter(move |(_, it)| self.contains(*it)).map(|(name, _)| name)
+    }
+}
+
+impl fmt::Display for Scopes {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.list_names().format(" ").fmt(formatter)
+    }
+}
+
+impl Grant {
+    /// The time comes first, so that new rows share the pages of an index.
+    pub fn format_secret(now: i64, entropy: [u8; 16]) -> String {
+        format!("{now:011x}:{}", encode_base64url(entropy))
+    }
+
+    /// Returns the key of the grant's row. The secret of a grant from 0.4.1 or earlier is its key.
+    pub fn derive_id(&self) -> String {
+        match self.secret.split_once(':') {
+            Some((time, entropy)) => format!("{time}:{}", &hash_secret(entropy)[..22]),
+            None => self.secret.clone(),
+        }
+    }
+
+    /// Returns whether the row `id` is from 0.4.1 or earlier.
+    pub fn has_stored_tokens(id: &str) -> bool {
+        !id.contains(':')
+    }
+
+    /// Returns when its row may be deleted. One with a refresh token lasts as long as its session.
+    pub fn get_expiry_time(&self, now: i64) -> Option<i64> {
+        (!self.scopes.contains(Scopes::OFFLINE_ACCESS)).then_some(now + GRANT_LIFETIME_MS)
+    }
+
+    /// `proven_thumbprint` is that of the request's DPoP proof.
+    pub fn create_access_token(&self, proven_thumbprint: Option<&str>, now: i64) -> AccessToken {
+        let key_thumbprint = proven_thumbprint.map(str::to_owned);
+        let grant = Self { key_thumbprint, login_time: None, ..self.clone() };
+        AccessToken { grant, expiry_time: now + ACCESS_TOKEN_LIFETIME_SECONDS * 1000 }
+    }
+
+    /// Returns the grant's first refresh token, if it has any.
+    pub fn create_refresh_token(
+        &self,
+        client: &Client,
+        proven_thumbprint: Option<&str>,
+        id: i64,
+    ) -> Option<RefreshToken> {
+        // A confidential client's token is bound to its credentials (RFC 9449, section 5).
+        let key_thumbprint = proven_thumbprint.filter(|_| client.is_public()).map(str::to_owned);
+        let grant = Self { key_thumbprint, ..self.clone() };
+        let is_offline = self.scopes.contains(Scopes::OFFLINE_ACCESS)
+            && client.grant_types.contains(&GrantType::RefreshToken);
+        is_offline.then_some(RefreshToken { grant, id, parent_id: 0 })
+    }
+
+    pub fn build_id_token_claims<'a>(
+        &'a self,
+        issuer: &'a str,
+        subject: &'a str,
+        session_id: &'a str,
+        now: i64,
+    ) -> IdTokenClaims<'a> {
+        IdTokenClaims {
+            iss: issuer,
+            sub: subject,
+            aud: &self.client_id,
+            sid: session_id,
+            iat: now / 1000,
+            exp: now / 1000 + ID_TOKEN_LIFETIME_SECONDS,
+            auth_time: self.login_time.map(|time| time / 1000),
+            nonce: None,
+        }
+    }
+
+    fn check_holder(&self, client: &Client, proven_thumbprint: Option<&str>) -> Result<()> {
+        InvalidGrant.require(self.client_id == client.id, "the grant is another client's")?;
+        let has_proof = proven_thumbprint.is_some() || !client.requires_dpop;
+        InvalidGrant.require(has_proof, "the client must send a DPoP proof")?;
+        let bound_thumbprint = self.key_thumbprint.as_deref();
+        let has_key = bound_thumbprint.is_none() || bound_thumbprint == proven_thumbprint;
+        InvalidGrant.require(has_key, "the grant is bound to another DPoP key")
+    }
+}
+
+impl AuthorizationCode {
+    /// Checks all of a token request but that the code is unused and its session valid.
+    pub fn check_redemption(
+        &self,
+        parameters: &Parameters,
+        client: &Client,
+        proven_thumbprint: Option<&str>,
+        now: i64,
+    ) -> Result<()> {
+        self.grant.check_holder(client, proven_thumbprint)?;
+        InvalidGrant.require(now < self.expiry_time, "the code has expired")?;
+        let has_same_uri = select_redirect_uri(parameters, client)? == self.redirect_uri;
+        InvalidGrant.require(has_same_uri, "redirect_uri is not that of the code")?;
+        // A verifier without a challenge shows a downgrade (RFC 9700, section 2.1.1).
+        let verifier = parameters.find("code_verifier")?;
+        InvalidGrant.require(
+            verifier.is_none_or(is_code_verifier)
+                && verifier.map(hash_secret) == self.code_challenge,
+            "code_verifier does not match the code_challenge",
+        )
+    }
+}
+
+impl RefreshToken {
+    /// Returns the grant of the new access token, whose scopes the request may narrow.
+    pub fn check_refresh(
+        &self,
+        parameters: &Parameters,
+        client: &Client,
+        proven_thumbprint: Option<&str>,
+    ) -> Result<Grant> {
+        self.grant.check_holder(client, proven_thumbprint)?;
+        let scopes = parameters.find("scope")?.map_or(self.grant.scopes, Scopes::parse);
+        let is_granted = self.grant.scopes.contains(scopes) && !scopes.is_empty();
+        InvalidScope.require(is_granted, "the refresh token does not have this scope")?;
+        Ok(Grant { scopes, ..self.grant.clone() })
+    }
+
+    /// A token that anyone could use is replaced at each use (RFC 9700, section 4.14.2).
+    pub fn is_rotating(&self, client: &Client) -> bool {
+        client.is_public() && self.grant.key_thumbprint.is_none()
+    }
+
+    pub fn create_successor(&self, id: i64) -> Self {
+        Self { grant: self.grant.clone(), id, parent_id: self.id }
+    }
+}
+
+impl Hint {
+    /// The caller verifies the signature.
+    pub fn parse<'a>(text: &'a str, issuer: &str) -> Option<Jwt<'a, Self>> {
+        Jwt::<Self>::parse(text).filter(|it| it.claims.iss == issuer && it.claims.events.is_none())
+    }
+
+    pub fn get_client_id(&self) -> Option<&str> {
+        self.aud.as_slice().first().map(String::as_str)
+    }
+}
+
+/// RFC 7636, section 4.1.
+pub fn is_code_verifier(text: &str) -> bool {
+    (43..=128).contains(&text.len())
+        && text.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._~".contains(&byte))
+}
