@@ -95,8 +95,7 @@ pub fn run(command: NodeCommand) -> Result<()> {
                 eprintln!(
                     "warning: the backup is incomplete: {} of {} accounts lack a copy of another \
                      operator's share. The node's log names the operators. Keep the earlier backups, \
-                     and take another once those operators are ready and run release 0.4.0 or \
-                     later",
+                     and take another once those operators are ready",
                     counts.missing_count, counts.account_count
                 );
             }

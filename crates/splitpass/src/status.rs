@@ -5,7 +5,7 @@ use serde::Serialize;
 use splitpass_client::{ClientConfig, create_client};
 use splitpass_crypto::Digest;
 use splitpass_protocol::cluster::{Cluster, ClusterError, NodeAddress};
-use splitpass_protocol::message::{Refusal, Reply, Request, Response};
+use splitpass_protocol::message::{Reply, Request, Response};
 use splitpass_protocol::{ClusterId, NodeId, OperatorIndex, THRESHOLD};
 use splitpass_setup::files::write_cluster;
 
@@ -49,7 +49,7 @@ struct NodeStatus {
     address: String,
     ready: bool,
     /// The part of its accounts whose share the node lacks, rounded up. Absent if the node did not
-    /// reply, or runs release 0.2.0.
+    /// reply.
     #[serde(skip_serializing_if = "Option::is_none")]
     missing_share_percent: Option<u8>,
     /// Absent if the node did not reply.
@@ -179,9 +179,8 @@ fn describe_node(
         };
         match share_reply?.result {
             Ok(Response::ShareStatus { missing_percent }) => {
-                Ok((is_ready, version, Some(missing_percent)))
+                Ok((is_ready, version, missing_percent))
             }
-            Err(Refusal::InvalidRequest(_)) => Ok((is_ready, version, None)),
             Err(refusal) => Err(refusal.into()),
             Ok(_) => bail!("the reply is not a share status"),
         }
@@ -191,12 +190,10 @@ fn describe_node(
             let error = match percent {
                 _ if defect.is_some() => defect,
                 _ if !is_ready => Some("running, but not ready".to_owned()),
-                Some(percent @ 1..) => {
-                    Some(format!("lacks its share of {percent}% of the accounts"))
-                }
+                1.. => Some(format!("lacks its share of {percent}% of the accounts")),
                 _ => None,
             };
-            (Some(version), percent, error)
+            (Some(version), Some(percent), error)
         }
         Err(error) => (None, None, Some(format!("{error:#}"))),
     };

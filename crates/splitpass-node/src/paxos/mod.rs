@@ -48,8 +48,7 @@ pub enum PeerRequest {
         /// The ballot's promises for a re-proposal, or `None` in the proposal's first ballot.
         promises: Option<Box<[SignedPromise; THRESHOLD]>>,
     },
-    /// Counts a ticket against a cap, for a node of the same operator. Releases before
-    /// format version 5 refuse it as invalid.
+    /// Counts a ticket against a cap, for a node of the same operator.
     CountTicket {
         /// The ticket's signer.
         registrar: PublicSigningKey,

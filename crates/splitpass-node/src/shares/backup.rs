@@ -34,8 +34,7 @@ pub struct MissingCopies {
     pub owners: BTreeSet<OperatorIndex>,
     /// Accounts that lack at least one copy.
     pub account_count: u64,
-    /// Those for which the node's data gives fewer than [`THRESHOLD`] operators their shares. An owner
-    /// of an earlier release does not count, so that backups succeed during a rolling upgrade.
+    /// Those for which the node's data gives fewer than [`THRESHOLD`] operators their shares.
     pub unrestorable_count: u64,
 }
 
@@ -54,10 +53,10 @@ impl Node {
         let collect = |((owner, _), address)| async move {
             let error = request_copies(self, owner, address).await.err()?;
             tracing::warn!(%owner, %error, "the backup may lack copies of the owner's shares");
-            Some((owner, error))
+            Some(owner)
         };
-        let errors = join_all(sources.into_iter().map(collect)).await;
-        count_missing_copies(self, &errors.into_iter().flatten().collect()).await
+        let failed_owners = join_all(sources.into_iter().map(collect)).await;
+        count_missing_copies(self, &failed_owners.into_iter().flatten().collect()).await
     }
 }
 
@@ -95,13 +94,13 @@ async fn request_copies(
     }
 }
 
-/// Counts the missing copies of the owners in `errors`. Unless that is empty, it reads every record.
+/// Counts the missing copies of the `failed_owners`. Unless there are none, it reads every record.
 async fn count_missing_copies(
     node: &Node,
-    errors: &BTreeMap<OperatorIndex, PeerError>,
+    failed_owners: &BTreeSet<OperatorIndex>,
 ) -> Result<MissingCopies, StoreError> {
     let (cluster, mut missing) = (node.get_cluster(), MissingCopies::default());
-    if errors.is_empty() {
+    if failed_owners.is_empty() {
         return Ok(missing);
     }
     let list_owners_without_copy = |row: &RecordRow| {
@@ -109,7 +108,7 @@ async fn count_missing_copies(
             let key_id = KeyId::new(&cluster.get_operator(*owner).get_current_keys().sealing_key);
             row.share_copies.get(owner).is_none_or(|copy| copy.key_id != key_id)
         };
-        Vec::from_iter(errors.keys().copied().filter(lacks_copy))
+        Vec::from_iter(failed_owners.iter().copied().filter(lacks_copy))
     };
     let is_selected = |row: &RecordRow| !list_owners_without_copy(row).is_empty();
     let buckets =
@@ -130,8 +129,6 @@ async fn count_missing_copies(
             });
             missing.account_count += u64::from(!owners.is_empty());
             missing.owners.extend(&owners);
-            owners
-                .retain(|it| !matches!(errors[it], PeerError::Refused(Refusal::InvalidRequest(_))));
             missing.unrestorable_count += u64::from(OPERATOR_COUNT - owners.len() < THRESHOLD);
         }
     }

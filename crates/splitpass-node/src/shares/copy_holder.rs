@@ -106,11 +106,7 @@ pub(crate) async fn hand_over_copies(
             let copies = read_copies(node, owner, &states).await?;
             let copies = std::iter::zip(states, copies).filter_map(|(id, it)| Some((id, it.copy?)));
             let request = PeerRequest::HoldCopies { owner, copies: copies.collect() };
-            match call_own_node(node, successor, request, timeout).await {
-                // The successor runs an earlier release.
-                Err(PeerError::Refused(Refusal::InvalidRequest(_))) => return Ok(()),
-                result => drop(result?),
-            }
+            call_own_node(node, successor, request, timeout).await?;
         }
     }
     Ok(())

@@ -67,14 +67,11 @@ async fn copy_marks(
     source: &NodeAddress,
 ) -> Result<(), PeerError> {
     let timeout = compute_handover_timeout(states.len() as u64);
-    let holdings =
-        match call_own_node(node, source, PeerRequest::GetCopies(states.clone()), timeout).await {
-            Ok(PeerResponse::Copies(holdings)) => holdings,
-            Ok(_) => return Err(build_variant_error()),
-            // The source runs an earlier release.
-            Err(PeerError::Refused(Refusal::InvalidRequest(_))) => return Ok(()),
-            Err(error) => return Err(error),
-        };
+    let PeerResponse::Copies(holdings) =
+        call_own_node(node, source, PeerRequest::GetCopies(states.clone()), timeout).await?
+    else {
+        return Err(build_variant_error());
+    };
     let marked = std::iter::zip(states, holdings).filter(|(_, it)| it.is_possibly_invalid);
     let marked_states = Vec::from_iter(marked.map(|(id, _)| (id, ())));
     let result =
@@ -112,10 +109,6 @@ pub(crate) async fn hand_over_shares(
     match call_own_node(node, owner, request, timeout).await {
         Ok(PeerResponse::Done) => Ok(()),
         Ok(_) => Err(build_variant_error()),
-        // The owner runs release 0.2.0, and has opened the shares itself.
-        Err(PeerError::Refused(Refusal::InvalidRequest(_))) if has_all_keys(node, partition) => {
-            Ok(())
-        }
         // The owner has no address of this node.
         Err(PeerError::Refused(_))
             if node.get_cluster().get_operator(node.operator).get_node(node.id).is_none() =>
@@ -165,16 +158,6 @@ pub(super) async fn accept_shares(
     }
     node.store.flush().await?;
     Ok(PeerResponse::Done)
-}
-
-/// Returns whether the operator's keys open each share that this node holds of `partition`.
-fn has_all_keys(node: &Node, partition: Partition) -> bool {
-    let keys = node.get_keys();
-    sum_partition(node, partition).share_counts.keys().all(|status| match status {
-        ShareStatus::Opened { key_epoch } => keys.get_sealing_key(*key_epoch).is_some(),
-        ShareStatus::Unverified { .. } => false,
-        ShareStatus::Unreadable | ShareStatus::Invalid | ShareStatus::PossiblyInvalid => true,
-    })
 }
 
 pub(super) async fn take_shares(

@@ -13,7 +13,7 @@ use crate::records::{EncryptedShare, KeyId, ShareCopy, StateId};
 /// The most accounts in one request. The largest response to it has 400 kB.
 pub const MAX_BATCH_SIZE: usize = 2048;
 
-/// A request about shares. Release 0.2.0 refuses all of them as invalid.
+/// A request about shares.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum PeerRequest {
     /// Answered by [`PeerResponse::Counts`].

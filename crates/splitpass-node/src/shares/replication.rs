@@ -49,9 +49,8 @@ pub(super) struct Inputs {
 /// Why [`Node::replicate_shares`] is incomplete. It may be repeated.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "operator {peer} lacks copies of this operator's shares of partition {}: {}",
-    .partition.0,
-    describe_cause(.cause)
+    "operator {peer} lacks copies of this operator's shares of partition {}: {cause}",
+    .partition.0
 )]
 pub struct ReplicationError {
     peer: OperatorIndex,
@@ -220,11 +219,4 @@ async fn build_copies(
         pacer.add_cost(3 * ROW_COST).await;
     }
     Ok(copies)
-}
-
-fn describe_cause(cause: &PeerError) -> String {
-    match cause {
-        PeerError::Refused(Refusal::InvalidRequest(_)) => "it runs an earlier release".to_owned(),
-        cause => cause.to_string(),
-    }
 }

@@ -122,17 +122,17 @@ impl Recovery<'_, '_> {
         let (requester, account) = (&*self.requester, &batch.states[0].account);
         let (state_count, terms_length) = (batch.states.len(), session.recovery.get_terms_length());
         let request = PeerRequest::Contribute(batch.clone(), proofs);
-        let fetch_terms = async |helper: OperatorIndex| {
-            match requester.call_helper(helper, account, &request).await? {
-                // An earlier release helps with unverified shares after `allow-recovery`.
-                PeerResponse::Terms { is_verified, .. } if is_verified.contains(&false) => Err(
-                    build_response_error(&format!("operator {helper} used an unverified share")),
-                ),
-                PeerResponse::Terms { sealed, .. } => {
-                    requester.open_terms((helper, session), &sealed, state_count)
-                }
-                _ => Err(build_variant_error()),
+        let fetch_terms = async |helper: OperatorIndex| match requester
+            .call_helper(helper, account, &request)
+            .await?
+        {
+            PeerResponse::Terms { is_verified, .. } if is_verified.contains(&false) => {
+                Err(build_response_error(&format!("operator {helper} used an unverified share")))
             }
+            PeerResponse::Terms { sealed, .. } => {
+                requester.open_terms((helper, session), &sealed, state_count)
+            }
+            _ => Err(build_variant_error()),
         };
         let helpers = session.recovery.get_helpers().iter().copied();
         let responses = try_join_all(helpers.map(&fetch_terms)).await?;

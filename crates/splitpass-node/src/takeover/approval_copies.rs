@@ -14,10 +14,10 @@ use splitpass_protocol::{AccountId, OperatorIndex, Partition, THRESHOLD};
 
 use super::pass::{REQUEST_TIMEOUT, list_reachable_peers};
 use super::{ApprovalCopy, ExportedApproval, PeerRequest, PeerResponse, call};
+use crate::Node;
 use crate::ownership::{PartitionRange, SignedClaim, heartbeat};
 use crate::paxos::{Approval, MAX_APPROVAL_LIFETIME};
 use crate::records::Record;
-use crate::{Node, PeerError};
 
 /// The partition is not served meanwhile. [`super::approval_repair`] repeats a fetch that times out.
 const TAKEOVER_FETCH_TIMEOUT: Duration = Duration::from_secs(1);
@@ -41,13 +41,7 @@ pub(crate) async fn send_approval_copy(node: &Node, epoch: u32, copy: ApprovalCo
         let request = PeerRequest::HoldApproval { epoch, copy: copy.clone() };
         call(node, peer, node.get_holder(&cluster, peer, partition), request, REQUEST_TIMEOUT)
     });
-    // An earlier release holds no copies.
-    let is_done = |result: &_| {
-        matches!(
-            result,
-            Ok(PeerResponse::Done) | Err(PeerError::Refused(Refusal::InvalidRequest(_)))
-        )
-    };
+    let is_done = |result: &_| matches!(result, Ok(PeerResponse::Done));
     join_all(calls).await.into_iter().filter(is_done).count() >= THRESHOLD
 }
 
@@ -81,7 +75,7 @@ pub(super) async fn fetch_common_copies(
             Ok(PeerResponse::Approvals(list)) if (1..=MAX_COPY_COUNT).contains(&list.len()) => {
                 Ok(Some(list))
             }
-            Ok(_) | Err(PeerError::Refused(Refusal::InvalidRequest(_))) => Err(()),
+            Ok(_) => Err(()),
             Err(_) => Ok(None),
         }
     };

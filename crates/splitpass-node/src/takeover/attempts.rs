@@ -14,7 +14,7 @@ use splitpass_protocol::{AccountId, OperatorIndex, Partition};
 
 use super::import::{Source, increment_account};
 use super::messages::AttemptWatermark;
-use super::source::{ATTEMPT_PAGE_SIZE, export_page};
+use super::source::export_page;
 use super::succession::Predecessor;
 use super::{ExportRequest, PeerRequest, PeerResponse};
 use crate::pacer::{Pacer, ROW_COST, TABLE_COST};
@@ -71,10 +71,10 @@ pub(super) async fn copy_attempts(source: &Source<'_>) -> Result<(), PeerError> 
     while copy_count < MAX_COPY_COUNT {
         let first_account = progress.pending.map_or(source.get_first_account(), |(_, next)| next);
         let page = import_page(source, first_account, progress.copied, false).await?;
-        let Some(Page { watermark: Some(watermark), next_account, .. }) = page else {
+        let Page { watermark: Some(watermark), next_account, rows } = page else {
             return Ok(());
         };
-        row_count += page.map_or(0, |page| page.rows.len());
+        row_count += rows.len();
         let watermark = progress.pending.map_or(watermark, |(first, _)| first);
         progress = match next_account {
             Some(account) => Progress { pending: Some((watermark, account)), ..progress },
@@ -96,22 +96,9 @@ pub(super) async fn import_remaining(source: &Source<'_>) -> Result<(), PeerErro
     let copied = source.node.takeover.attempt_copies.get_progress(source).copied;
     let mut next_account = Some(source.get_first_account());
     while let Some(first_account) = next_account {
-        match import_page(source, first_account, copied, true).await? {
-            Some(page) => next_account = page.next_account,
-            None => return import_from_earlier_release(source).await,
-        }
+        next_account = import_page(source, first_account, copied, true).await?.next_account;
     }
     Ok(())
-}
-
-async fn import_from_earlier_release(source: &Source<'_>) -> Result<(), PeerError> {
-    let extract_page = |response| match response {
-        PeerResponse::Attempts(page) => Some(page),
-        _ => None,
-    };
-    let paging = (ATTEMPT_PAGE_SIZE, get_account as fn(&_) -> _);
-    let import_rows = |rows| login::import_attempts(source.node, rows);
-    source.import_pages(PeerRequest::ExportAttempts, extract_page, paging, import_rows).await
 }
 
 /// Returns the first page of the fenced `predecessor`, unless that fails or has lost data meanwhile.
@@ -122,7 +109,7 @@ pub(super) async fn fetch_predecessor_log(
 ) -> Option<Page> {
     let source = predecessor.build_source(node, partition);
     let fetch_log = async {
-        let page = fetch_page(&source, source.get_first_account(), None, true).await.ok()??;
+        let page = fetch_page(&source, source.get_first_account(), None, true).await.ok()?;
         predecessor.fetch_operator_state(node, partition).await.ok()?;
         Some(page)
     };
@@ -161,36 +148,30 @@ async fn import_page(
     first_account: AccountId,
     copied: Option<AttemptWatermark>,
     is_final: bool,
-) -> Result<Option<Page>, PeerError> {
+) -> Result<Page, PeerError> {
     let page = fetch_page(source, first_account, copied, is_final).await?;
-    import_rows(source.node, page.as_ref().map_or(&[], |page| &page.rows)).await?;
+    import_rows(source.node, &page.rows).await?;
     Ok(page)
 }
 
-/// Returns `None` if the source runs a release that does not know the request.
 async fn fetch_page(
     source: &Source<'_>,
     first_account: AccountId,
     copied: Option<AttemptWatermark>,
     is_final: bool,
-) -> Result<Option<Page>, PeerError> {
+) -> Result<Page, PeerError> {
     let export = source.build_export_request(first_account);
-    let (rows, next_account, watermark) = match source
-        .request_page(PeerRequest::ExportNewAttempts { export, copied, is_final })
-        .await
-    {
-        Ok(PeerResponse::NewAttempts { rows, next_account, watermark }) => {
-            (rows, next_account, watermark)
-        }
-        Ok(_) => return Err(build_variant_error()),
-        Err(PeerError::Refused(Refusal::InvalidRequest(_))) => return Ok(None),
-        Err(error) => return Err(error),
+    let request = PeerRequest::ExportNewAttempts { export, copied, is_final };
+    let PeerResponse::NewAttempts { rows, next_account, watermark } =
+        source.request_page(request).await?
+    else {
+        return Err(build_variant_error());
     };
     source.check_accounts(first_account, rows.iter().map(get_account).chain(next_account))?;
     if next_account == Some(first_account) {
         return Err(build_response_error("the page's next_account is its first_account"));
     }
-    Ok(Some(Page { rows, next_account, watermark }))
+    Ok(Page { rows, next_account, watermark })
 }
 
 /// Answers [`PeerRequest::ExportNewAttempts`].

@@ -33,11 +33,7 @@ pub(super) async fn import_lineages(source: &Source<'_>) -> Result<(), PeerError
         (PAGE_SIZE, |exported: &ExportedLineage| exported.account),
         |page| Ok(lineage::import_lineages(node, operator, page)?),
     );
-    match import.await {
-        // An earlier release has no lineages.
-        Err(PeerError::Refused(Refusal::InvalidRequest(_))) => Ok(()),
-        result => result,
-    }
+    import.await
 }
 
 /// Answers [`PeerRequest::ExportLineages`].

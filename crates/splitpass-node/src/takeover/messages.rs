@@ -15,8 +15,7 @@ use crate::tickets::revocations::Revocations;
 pub enum PeerRequest {
     /// Answered by [`PeerResponse::Instances`].
     ExportInstances(ExportRequest),
-    /// Only releases without [`Self::ExportNewAttempts`] send or receive it. Answered by
-    /// [`PeerResponse::Attempts`].
+    /// Refused. It only keeps the tags of the later variants.
     ExportAttempts(ExportRequest),
     /// Sent by a node to its own address. Answered by [`PeerResponse::Identity`].
     Identify,
@@ -60,12 +59,12 @@ pub enum PeerRequest {
         /// The claim of the sender, which is a node of the same operator.
         claim: SignedClaim,
     },
-    /// Answered by [`PeerResponse::Lineages`]. Releases before format version 5 refuse it as invalid.
+    /// Answered by [`PeerResponse::Lineages`].
     ExportLineages(ExportRequest),
     /// Answered by [`PeerResponse::FirstRecord`], even if the receiver does not serve the partition.
     GetFirstRecord(Partition),
     /// Stores the sender's latest approval for an account. Answered by [`PeerResponse::Done`] once it
-    /// is durable. Releases before format version 5 refuse this and the next request as invalid.
+    /// is durable.
     HoldApproval {
         /// The epoch under which the sender serves the account.
         epoch: u32,
@@ -79,7 +78,7 @@ pub enum PeerRequest {
         /// The claim of the sender.
         claim: SignedClaim,
     },
-    /// Answered by [`PeerResponse::Revocations`]. Releases before format version 6 refuse it as invalid.
+    /// Answered by [`PeerResponse::Revocations`].
     ExportRevocations(ExportRequest),
 }
 
@@ -88,7 +87,7 @@ pub enum PeerRequest {
 pub enum PeerResponse {
     /// One page of undecided instances. A page that is not full is the last.
     Instances(Vec<ExportedInstance>),
-    /// One page of unconfirmed attempts. A page that is not full is the last.
+    /// Never sent. It only keeps the tags of the later variants.
     Attempts(Vec<ExportedAttempts>),
     /// A random value that the receiving process drew at start-up.
     Identity([u8; 16]),

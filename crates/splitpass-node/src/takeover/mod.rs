@@ -100,8 +100,8 @@ pub(super) async fn handle_peer_request(
         PeerRequest::ExportInstances(request) => {
             source::export_instances(node, sender, request).await
         }
-        PeerRequest::ExportAttempts(request) => {
-            source::export_attempts(node, sender, request).await
+        PeerRequest::ExportAttempts(_) => {
+            Err(Refusal::InvalidRequest("ExportNewAttempts has replaced ExportAttempts".to_owned()))
         }
         PeerRequest::ExportNewAttempts { export, copied, is_final } => {
             attempts::export_new_attempts(node, sender, export, copied, is_final).await

@@ -127,7 +127,7 @@ async fn is_unused_at_peers(node: &Node, partition: Partition) -> bool {
         }
 }
 
-/// A peer that does not answer may hold the last copy, as one of an earlier release does.
+/// A peer that does not answer may hold the last copy.
 async fn may_have_certified_record(node: &Node, peer: OperatorIndex, partition: Partition) -> bool {
     let request = crate::PeerRequest::Takeover(PeerRequest::GetFirstRecord(partition));
     for _ in 0..MAX_PROOF_REQUEST_COUNT {

@@ -22,11 +22,7 @@ pub(super) async fn import_revocations(source: &Source<'_>) -> Result<(), PeerEr
         (PAGE_SIZE, |row: &Revocations| row.account),
         |page| revocations::import_revocations(source.node, page),
     );
-    match import.await {
-        // An earlier release has no revocations.
-        Err(PeerError::Refused(Refusal::InvalidRequest(_))) => Ok(()),
-        result => result,
-    }
+    import.await
 }
 
 /// Answers [`PeerRequest::ExportRevocations`].

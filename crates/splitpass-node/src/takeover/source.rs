@@ -10,12 +10,10 @@ use splitpass_protocol::{AccountId, OperatorIndex, Partition};
 use super::{ExportRequest, PeerResponse};
 use crate::ownership::{PartitionRange, SignedClaim, SourceRule};
 use crate::records::BucketRange;
-use crate::{Node, login, paxos};
+use crate::{Node, paxos};
 
 /// The number of instances in a full page.
 pub(super) const INSTANCE_PAGE_SIZE: usize = 128;
-/// The number of accounts in a full [`PeerResponse::Attempts`].
-pub(super) const ATTEMPT_PAGE_SIZE: usize = 512;
 /// Ends the notice of a successor that crashed before its claim.
 pub(super) const LEAVING_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -105,17 +103,6 @@ pub(super) async fn export_instances(
 ) -> Result<PeerResponse, Refusal> {
     let read_page = async |accounts| paxos::export_instances(node, accounts, INSTANCE_PAGE_SIZE);
     export_page(node, sender, request, read_page).await.map(PeerResponse::Instances)
-}
-
-pub(super) async fn export_attempts(
-    node: &Node,
-    sender: OperatorIndex,
-    request: ExportRequest,
-) -> Result<PeerResponse, Refusal> {
-    let expiries = Duration::ZERO..Duration::MAX;
-    let read_page =
-        async |accounts| login::export_attempts(node, accounts, expiries, ATTEMPT_PAGE_SIZE);
-    export_page(node, sender, request, read_page).await.map(PeerResponse::Attempts)
 }
 
 /// A node of this operator gets whatever this one holds.

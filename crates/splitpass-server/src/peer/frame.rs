@@ -42,6 +42,13 @@ impl Frame {
     pub(crate) fn new_empty(kind: FrameKind, call_id: u64) -> Self {
         Self { kind, call_id, payload: Vec::new() }
     }
+
+    pub(crate) fn encode_header(&self) -> [u8; HEADER_BYTES] {
+        let (mut header, length) = ([self.kind as u8; _], self.payload.len().try_into());
+        header[1..9].copy_from_slice(&self.call_id.to_be_bytes());
+        header[9..].copy_from_slice(&length.unwrap_or(u32::MAX).to_be_bytes());
+        header
+    }
 }
 
 impl FrameKind {
@@ -122,9 +129,7 @@ pub(crate) async fn write_frames<Item>(
         };
         let write = async {
             if let Some(frame) = frame {
-                writer.write_u8(frame.kind as u8).await?;
-                writer.write_u64(frame.call_id).await?;
-                writer.write_u32(frame.payload.len().try_into().unwrap_or(u32::MAX)).await?;
+                writer.write_all(&frame.encode_header()).await?;
                 writer.write_all(&frame.payload).await?;
             }
             if queue.is_empty() {

@@ -8,9 +8,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustls::AlertDescription;
 use rustls::pki_types::ServerName;
-use splitpass_node::NetworkError;
-use splitpass_protocol::OperatorIndex;
+use splitpass_node::{NetworkError, PeerRequest, ownership};
 use splitpass_protocol::cluster::build_operator_tls_name;
+use splitpass_protocol::encoding::{decode, encode};
+use splitpass_protocol::message::Refusal;
+use splitpass_protocol::{OperatorIndex, Timestamp};
 use tokio::io::{AsyncRead, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
@@ -30,6 +32,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_PENDING_CALLS: usize = 32_768;
+/// Of a connection's first request, by which an outdated node shows itself. Calls begin at 1.
+const RELEASE_CHECK_CALL_ID: u64 = 0;
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(super) struct Destination {
@@ -98,7 +102,9 @@ pub(super) async fn run_link(
         };
         if let Err(error) = result {
             let Destination { operator, address, lane } = &destination;
-            if std::mem::take(&mut was_reachable) {
+            if error.kind() == io::ErrorKind::Unsupported {
+                tracing::error!(%operator, address, %error, "refusing an outdated peer");
+            } else if std::mem::take(&mut was_reachable) {
                 tracing::info!(%operator, address, ?lane, %error, "peer connection failed");
             }
             let error = NetworkError(format!("{address}: {error}"));
@@ -129,11 +135,33 @@ async fn connect(tls: &TlsContext, destination: &Destination) -> io::Result<TlsS
             false => connect_tcp(address).await?,
         };
         stream.write_all(&preamble.to_bytes()).await?;
-        TlsConnector::from(Arc::clone(config)).connect(name, stream).await.map_err(explain_refusal)
+        let connection = TlsConnector::from(Arc::clone(config)).connect(name, stream);
+        let mut stream = connection.await.map_err(explain_refusal)?;
+        stream.write_all(&encode_release_check()).await?;
+        Ok(stream)
     };
     timeout(CONNECT_TIMEOUT, handshake).await.unwrap_or_else(|_| {
         Err(io::Error::other(format!("no TLS connection within {CONNECT_TIMEOUT:?}")))
     })
+}
+
+/// Returns a frame with a request that changes nothing, and that releases before 0.4.0 cannot decode.
+/// No message names a release, and 0.4.0 has the messages of 0.4.1.
+fn encode_release_check() -> Vec<u8> {
+    let request = PeerRequest::Ownership(ownership::PeerRequest::GetElapsedTime(Timestamp(0)));
+    let (call_id, payload) = (RELEASE_CHECK_CALL_ID, encode(&request));
+    let frame = Frame { kind: FrameKind::Request, call_id, payload };
+    [&frame.encode_header()[..], &frame.payload].concat()
+}
+
+fn check_release(response: &[u8]) -> io::Result<()> {
+    match decode::<Result<ownership::PeerResponse, Refusal>>(response) {
+        Ok(Err(Refusal::InvalidRequest(_))) => Err(io::Error::new(
+            io::ErrorKind::Unsupported,
+            "the node runs a Splitpass release before 0.4.0; upgrade it to 0.4.1 first",
+        )),
+        _ => Ok(()),
+    }
 }
 
 fn explain_refusal(error: io::Error) -> io::Error {
@@ -175,6 +203,9 @@ async fn read_responses(
         let frame = reader.read_frame().await?;
         let mut calls = pending_calls.lock();
         match frame.kind {
+            FrameKind::Response if frame.call_id == RELEASE_CHECK_CALL_ID => {
+                check_release(&frame.payload)?;
+            }
             FrameKind::Response => {
                 if let Some(response) = calls.responses.remove(&frame.call_id) {
                     let _ = response.send(Ok(frame.payload));
@@ -209,5 +240,33 @@ impl PendingCalls {
                 Some(call.frame)
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the error that ends a connection whose node answers the check with `result`, and whether
+    /// the response to a call that follows it is delivered.
+    async fn answer_check(result: Result<ownership::PeerResponse, Refusal>) -> (String, bool) {
+        let check = FrameReader::new(&encode_release_check()[..]).read_frame().await.unwrap();
+        let bytes = [(check.call_id, encode(&result)), (1, vec![7])].map(|(call_id, payload)| {
+            let frame = Frame { kind: FrameKind::Response, call_id, payload };
+            [&frame.encode_header()[..], &frame.payload].concat()
+        });
+        let (sender, mut response) = oneshot::channel();
+        let calls =
+            PendingCalls { responses: [(1, sender)].into(), last_call_time: Instant::now() };
+        let error = read_responses(&bytes.concat()[..], &Mutex::new(calls)).await.unwrap_err();
+        (error.to_string(), response.try_recv().is_ok())
+    }
+
+    #[tokio::test]
+    async fn outdated_node_is_refused_by_name_and_its_responses_are_dropped() {
+        let reason = "malformed encoding: Unexpected variant tag: 5".to_owned();
+        let (error, is_delivered) = answer_check(Err(Refusal::InvalidRequest(reason))).await;
+        assert!(error.contains("upgrade it to 0.4.1") && !is_delivered, "{error}");
+        assert!(answer_check(Ok(ownership::PeerResponse::ElapsedTime { elapsed_ms: 0 })).await.1);
     }
 }

@@ -239,7 +239,6 @@ async fn print_status(session: &AdminSession, is_json: bool) -> Result<()> {
         session.fetch_statuses(&nodes),
         shares::fetch_share_counts(&session.directory, &targets)
     );
-    // A node of release 0.2.0 does not count them.
     let statuses = nodes.iter().zip(statuses).zip(share_counts.into_iter().map(Result::ok));
     if is_json {
         let nodes = statuses.map(|((node, status), counts)| match status {

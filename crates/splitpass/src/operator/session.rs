@@ -11,9 +11,7 @@ use futures::{StreamExt, TryFutureExt};
 use splitpass_protocol::cluster::{Cluster, NodeAddress, OperatorChange};
 use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::{OperatorIndex, Partition, THRESHOLD};
-use splitpass_server::{
-    AdminError, AdminRequest, AdminResponse, MIN_HOLDER_COUNT, NodeStatus, PeerClient,
-};
+use splitpass_server::{AdminRequest, AdminResponse, MIN_HOLDER_COUNT, NodeStatus, PeerClient};
 use splitpass_setup::OperatorDirectory;
 
 use crate::probe::{
@@ -100,17 +98,7 @@ impl AdminSession {
             let AdminResponse::Status(status) = response? else {
                 bail!("the response is not a status");
             };
-            match count_result {
-                // The node runs an earlier release.
-                Err(error)
-                    if matches!(
-                        error.downcast_ref(),
-                        Some(AdminError::Unsupported | AdminError::Refused(_))
-                    ) => {}
-                Err(error) => return Err(error),
-                Ok(_) => {}
-            }
-            Ok(status)
+            count_result.map(|_| status)
         };
         join_all(nodes.iter().map(fetch_status)).await
     }

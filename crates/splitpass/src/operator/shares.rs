@@ -29,7 +29,7 @@ impl ShareLossOption {
     /// Keeps other operators from being replaced until the replacement of `replaced` is published.
     /// Count the shares afterwards.
     ///
-    /// An operator that does not answer fails that count, and one of an earlier release has no part.
+    /// An operator that does not answer fails that count.
     pub(super) async fn reserve_replacement(
         &self,
         directory: &OperatorDirectory,
@@ -191,11 +191,7 @@ pub(super) async fn fetch_share_counts(
             bail!("no node of this operator is reachable to ask it");
         };
         let request = AdminRequest::CountShares(operator, node.id);
-        match client
-            .administer(own_node, &request)
-            .await
-            .context("it is down or runs release 0.2.0")?
-        {
+        match client.administer(own_node, &request).await.context("it is down")? {
             AdminResponse::ShareCounts(counts) => Ok(counts),
             _ => bail!("the response has no share counts"),
         }

@@ -161,11 +161,6 @@ fn position_with_a_partition_out_of_range_is_ignored() {
 
 #[test]
 fn source_cannot_displace_attempts_with_confirmed_ones() {
-    [false, true].into_iter().for_each(check_displacement_of_attempts);
-}
-
-/// With `is_earlier_release`, the source makes the claimant fall back to the older request.
-fn check_displacement_of_attempts(is_earlier_release: bool) {
     let simulation = &start_with_account(12);
     let account = AccountId::derive(simulation.get_cluster().get_id(), USERNAME);
     let client = simulation.create_client();
@@ -185,21 +180,15 @@ fn check_displacement_of_attempts(is_earlier_release: bool) {
     });
     let forged: ExportedAttempts = decode(&encode(&(account, entries))).expect("it is valid");
     simulation.network.set_interceptor(move |network, call| {
-        use takeover::PeerRequest::{ExportAttempts, ExportNewAttempts};
+        use takeover::PeerRequest::ExportNewAttempts;
         let (rows, partition) = (vec![forged.clone()], account.get_partition(4));
         let response: RecoveryResult = match decode_peer_call(&call) {
             _ if call.destination != get_name(4) => return network.transmit(call),
             Some((_, PeerRequest::Takeover(ExportNewAttempts { export, .. })))
                 if export.first_account.get_partition(4) == partition =>
             {
-                match is_earlier_release {
-                    true => Err(Refusal::InvalidRequest(String::new())),
-                    false => {
-                        Ok(PeerResponse::NewAttempts { rows, next_account: None, watermark: None })
-                    }
-                }
+                Ok(PeerResponse::NewAttempts { rows, next_account: None, watermark: None })
             }
-            Some((_, PeerRequest::Takeover(ExportAttempts(_)))) => Ok(PeerResponse::Attempts(rows)),
             _ => return network.transmit(call),
         };
         futures::future::ready(Ok(encode(&response))).boxed()

@@ -254,20 +254,17 @@ fn new_credential_ends_the_copies_of_the_previous_one() {
 }
 
 #[test]
-fn replication_names_a_peer_of_an_earlier_release_and_reaches_the_others() {
+fn replication_names_a_peer_that_refuses_and_reaches_the_others() {
     let fixture = Fixture::new(0, ACCOUNT_COUNT);
     fixture.network.set_interceptor(|network, call| match decode_peer_call(&call) {
         Some((_, PeerRequest::Shares(_))) if call.destination == get_name(2) => {
-            ready(Ok(encode(&Err::<(), _>(Refusal::InvalidRequest(String::new()))))).boxed()
+            ready(Ok(encode(&Err::<(), _>(Refusal::InvalidRequest("a reason".to_owned()))))).boxed()
         }
         _ => network.transmit(call),
     });
     fixture.rotate_keys();
     let message = replicate_shares(&fixture, 1).expect_err("operator 2 holds nothing").to_string();
-    assert!(
-        message.starts_with("operator 2 ") && message.ends_with("earlier release"),
-        "{message}"
-    );
+    assert!(message.starts_with("operator 2 ") && message.ends_with("a reason"), "{message}");
     assert_eq!(fetch_copies(&fixture, 1, 5).len(), ACCOUNT_COUNT);
     fixture.network.clear_interceptor();
     fixture.advance_time(10 * SECOND);

@@ -143,21 +143,3 @@ fn attempts_from_between_the_copy_and_the_fence_are_transferred_also_after_a_res
         });
     }
 }
-
-#[test]
-fn attempts_are_transferred_from_peers_of_the_previous_release() {
-    let simulation = &start_with_account(5);
-    store_attempts(simulation, 600, 1);
-    simulation.network.set_interceptor(|network, mut call| {
-        if let Some((_, PeerRequest::Takeover(takeover::PeerRequest::ExportNewAttempts { .. }))) =
-            decode_peer_call(&call)
-        {
-            // The tag of a variant that the receiver does not know.
-            call.request[2] = u8::MAX;
-        }
-        network.transmit(call)
-    });
-    wipe_nodes(simulation, &[5]);
-    simulation.block_on(simulation.wait_until_ready());
-    assert_eq!(count_rows(simulation, get_name(5), Table::Attempts), 600);
-}

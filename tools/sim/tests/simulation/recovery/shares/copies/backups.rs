@@ -109,7 +109,7 @@ fn owner_that_has_yet_to_recover_its_shares_is_reported() {
 }
 
 #[test]
-fn owners_of_an_earlier_release_make_no_account_unrestorable() {
+fn owners_that_refuse_make_accounts_unrestorable() {
     let fixture = rebuild_without_copies(&[1, 2, 3, 4]);
     fixture.network.set_interceptor(|network, call| match decode_peer_call(&call) {
         Some((_, PeerRequest::Shares(_))) => {
@@ -117,5 +117,5 @@ fn owners_of_an_earlier_release_make_no_account_unrestorable() {
         }
         _ => network.transmit(call),
     });
-    assert_eq!(collect_missing_copies(&fixture), (vec![1, 2, 3, 4], ACCOUNT_COUNT, 0));
+    assert_eq!(collect_missing_copies(&fixture), (vec![1, 2, 3, 4], ACCOUNT_COUNT, ACCOUNT_COUNT));
 }
