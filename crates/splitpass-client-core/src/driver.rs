@@ -349,6 +349,9 @@ impl Driver {
         }
         match output {
             Some(Output::Reply(id, duration, reply)) => {
+                if self.handle_probe_reply(operation, id, &reply) {
+                    return false;
+                }
                 operation.get_platform().report_reply(operator, duration, None);
                 self.events.push_back(DriverEvent::Reply(operator, id, reply));
                 self.cancel_unsealed_downloads(operator);
@@ -357,7 +360,9 @@ impl Driver {
             Some(Output::Hint(_, hint @ (Hint::Overloaded | Hint::RateLimited))) => {
                 self.events.push_back(DriverEvent::Shed(operator, hint));
             }
-            Some(Output::Hint(node, Hint::UnknownKey)) if !self.detect_new_route(operation) => {
+            Some(Output::Hint(node, Hint::UnknownKey))
+                if !self.detect_new_route(operation) && !self.replace_probe(operation, id) =>
+            {
                 self.queue_download(operation, (operator, node), DownloadKind::Unsealed);
             }
             Some(Output::Document(id, bytes)) => {

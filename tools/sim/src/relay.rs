@@ -19,7 +19,9 @@ use crate::{Network, NodeName, Transmission};
 
 /// How long a relay waits for the replies that a request asks for.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(4);
-/// How long it then waits for the other replies.
+/// The silence after which it repeats a packet once, while its request waits.
+const REPETITION_DELAY: Duration = Duration::from_millis(200);
+/// How long it waits for the other replies once it has those.
 const DUE_REPLY_DELAY: Duration = Duration::from_millis(4);
 /// How long a repeated packet may get the reply to its first copy.
 const CACHE_LIFETIME: Duration = Duration::from_secs(2);
@@ -146,20 +148,21 @@ async fn respond_erratically(
 }
 
 async fn forward_packets(network: &Arc<Network>, request: RelayRequest) -> Vec<ReplyPacket> {
-    let forward_packet = |(index, packet): (usize, RequestPacket)| {
+    let is_waiting = Arc::new(());
+    let fetch_reply = |(index, packet): (usize, RequestPacket)| {
         let destination = NodeName { operator: packet.operator, id: packet.node };
-        let unreachable = build_hint(&packet, Hint::Unreachable);
         let key = (destination, packet.get_id());
-        let reply =
-            network.send_packet(Transmission { carrier: Carrier::Relay, destination, packet });
-        let reply = network.run_detached(async move {
-            match reply.await {
-                Ok(Some(reply)) => reply,
-                Ok(None) => pending().await,
-                Err(_) => unreachable,
-            }
+        let transmission = Transmission { carrier: Carrier::Relay, destination, packet };
+        let reply = forward_packet(network, transmission.clone());
+        let (sender, is_waiting) = (Arc::clone(network), Arc::downgrade(&is_waiting));
+        let repetition = network.scheduler.sleep(REPETITION_DELAY).then(move |()| match is_waiting
+            .strong_count()
+        {
+            0 => pending().boxed(),
+            _ => forward_packet(&sender, transmission),
         });
-        let (reply, now) = (reply.shared(), network.scheduler.get_elapsed_time());
+        let reply = select(reply, repetition.boxed()).map(|it| it.factor_first().0);
+        let (reply, now) = (reply.boxed().shared(), network.scheduler.get_elapsed_time());
         let mut cache = network.relay_cache.lock();
         cache.retain(|_, (time, _)| now < *time + CACHE_LIFETIME);
         let first_reply = cache.entry(key).or_insert((now, reply.clone())).1.clone();
@@ -173,7 +176,7 @@ async fn forward_packets(network: &Arc<Network>, request: RelayRequest) -> Vec<R
         }
     };
     let mut forwarded: FuturesUnordered<_> =
-        request.packets.into_iter().enumerate().map(forward_packet).collect();
+        request.packets.into_iter().enumerate().map(fetch_reply).collect();
     let mut timeout = network.scheduler.sleep(REPLY_TIMEOUT);
     let (mut replies, mut sealed_count, mut awaited_count) = (Vec::new(), 0, request.awaited_count);
     while sealed_count < request.reply_count && awaited_count > 0 {
@@ -192,6 +195,21 @@ async fn forward_packets(network: &Arc<Network>, request: RelayRequest) -> Vec<R
         replies.push(reply);
     }
     replies
+}
+
+fn forward_packet(
+    network: &Arc<Network>,
+    transmission: Transmission,
+) -> BoxFuture<'static, ReplyPacket> {
+    let unreachable = build_hint(&transmission.packet, Hint::Unreachable);
+    let reply = network.send_packet(transmission);
+    network.run_detached(async move {
+        match reply.await {
+            Ok(Some(reply)) => reply,
+            Ok(None) => pending().await,
+            Err(_) => unreachable,
+        }
+    })
 }
 
 fn build_hint(packet: &RequestPacket, hint: Hint) -> ReplyPacket {

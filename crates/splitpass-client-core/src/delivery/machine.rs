@@ -3,33 +3,25 @@
 //! A request starts on the first [`Carrier`] that can take it, and silence or an error adds the
 //! next. Only a reply that opens ends it, so nothing else can change more than routes and timing.
 
+mod timing;
+
 use std::time::Duration;
 
+use splitpass_protocol::NodeId;
 use splitpass_protocol::transport::{
-    Cookie, Hint, ReplyBody, ReplyPacket, RequestBody, RequestId, RequestPacket,
+    Hint, ReplyBody, ReplyPacket, RequestBody, RequestId, RequestPacket,
 };
-use splitpass_protocol::{NodeId, THRESHOLD};
 
+use super::connections::ConnectionPolicy;
+use super::route::Route;
 use super::timers::*;
 use crate::Carrier::{self, Datagram, Https, Relay};
 
 /// A cookie causes an immediate retransmission only of a datagram that was sent at most this often.
 const MAX_COOKIE_COUNT: u32 = 3;
-/// The silence after which a write's connection gets the help of a datagram. It is shorter than the
-/// least time until a retry.
-const LARGE_DATAGRAM_DELAY: Duration = scale(BASE_TIMEOUT, 2, 1);
 
 /// One value for each [`Carrier`].
 pub type PerCarrier<T> = [T; 3];
-
-/// What a client remembers about its way to one operator. None of it affects a result.
-#[derive(Clone, Default)]
-pub struct Route {
-    /// The carrier of the last reply, and since when it has been that.
-    carrier: Option<(Carrier, Duration)>,
-    round_trips: PerCarrier<Option<Duration>>,
-    cookies: Vec<(NodeId, Cookie)>,
-}
 
 /// How much the caller needs the outstanding replies.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -57,6 +49,14 @@ pub struct Conditions {
     pub is_overloaded: bool,
     /// Whether a connection to an operator has brought anything but a shedding hint.
     pub has_connected: bool,
+    /// Whether a sealed datagram has arrived within [`DATAGRAM_PATH_LIFETIME`], or a shedding hint in
+    /// this phase. UDP then works for this client.
+    pub has_datagram_path: bool,
+    /// Whether the relay has delivered a reply in this phase.
+    pub has_relay_reply: bool,
+    pub connection_policy: ConnectionPolicy,
+    /// Whether a later operation repeats what is lost.
+    pub sends_datagrams_once: bool,
     /// Random, and equal for all operators so that their retries coincide.
     pub jitter: u8,
     /// The operation's.
@@ -121,6 +121,8 @@ pub struct Delivery {
     has_direct_packet: bool,
     /// This operator's position, from 1, among those whose connections show if hints are forged.
     pub(super) probe_number: Option<u32>,
+    /// When the scheduler last added HTTPS.
+    pub(super) connection_time: Option<Duration>,
     /// Whether a retry waits until another operator has answered its own.
     pub(super) defers_retry: bool,
     pub silence: Silence,
@@ -136,7 +138,7 @@ pub struct Pending {
     /// How many requests directly before it have timed out.
     pub timeout_count: u32,
     /// When the first of the consecutive unanswered requests was submitted.
-    silent_since: Duration,
+    pub silent_since: Duration,
 }
 
 /// What has happened since the operator's last reply. Anyone on the path can cause all of it.
@@ -150,6 +152,10 @@ pub struct Silence {
     pub last_carrier_time: Option<Duration>,
     /// The node and the time of the last connection for a request that fits a datagram.
     connection: Option<(NodeId, Duration)>,
+    /// The last of the carriers that awaited requests have used, and when they first did.
+    newest_carrier: Option<(Carrier, Duration)>,
+    /// Whether a hint has arrived that only a running node sends.
+    has_hint: bool,
 }
 
 struct Request {
@@ -162,6 +168,8 @@ struct Request {
     /// Whether a datagram accompanies HTTPS although the request is large. An overloaded node accepts
     /// a connection later than a write's authorization expires.
     has_large_datagram: bool,
+    /// Whether it goes to another node than the account's owner, and so says nothing about that one.
+    is_probe: bool,
     is_superseded: bool,
     submit_time: Duration,
     schedules: PerCarrier<Schedule>,
@@ -206,6 +214,7 @@ impl Delivery {
             has_datagram_reply: false,
             avoids_relay: false,
             probe_number: None,
+            connection_time: None,
             defers_retry: false,
             silence: Silence::default(),
         }
@@ -240,6 +249,7 @@ impl Delivery {
             is_large,
             is_download: false,
             has_large_datagram: false,
+            is_probe: false,
             is_superseded: false,
             submit_time: now,
             schedules: Default::default(),
@@ -266,7 +276,8 @@ impl Delivery {
                 && self.route.get_carrier(now) == Https
                 && open(reply).is_some()
             {
-                (self.route.carrier, self.has_datagram_reply) = (Some((Datagram, now)), true);
+                self.route.record_carrier(now, Datagram);
+                self.record_datagram(now);
             }
             return None;
         };
@@ -284,20 +295,22 @@ impl Delivery {
                     self.bypass_faulty_relay(now, carrier);
                     return None;
                 };
+                if request.is_probe {
+                    let age = now - self.requests.remove(index).submit_time;
+                    return Some(Output::Reply(id, age, reply));
+                }
                 // After a loss the sample is too long, which only delays later retransmissions.
                 if let Some(time) = schedule.first_time.filter(|_| !request.is_large) {
                     let average = &mut self.route.round_trips[carrier as usize];
                     *average = Some(add_sample(*average, now - time));
                     let longest = &mut conditions.round_trips[carrier as usize];
                     *longest = (*longest).max(Some(add_sample(None, now - time)));
-                    if self.route.get_carrier(now) != carrier
-                        && !(carrier == Https && self.has_datagram_reply)
-                    {
-                        self.route.carrier = Some((carrier, now));
+                    if !(carrier == Https && self.has_datagram_reply) {
+                        self.route.record_carrier(now, carrier);
                     }
                 }
                 match carrier {
-                    Datagram => self.has_datagram_reply = true,
+                    Datagram => self.record_datagram(now),
                     _ => self.overtaken_id = Some(id),
                 }
                 (self.reply_carrier, self.silence) = (Some(carrier), Silence::default());
@@ -311,14 +324,24 @@ impl Delivery {
             }
             ReplyBody::Cluster(_) | ReplyBody::ClusterUpdates(_) => None,
             ReplyBody::Hint(hint @ Hint::Cookie(cookie)) if carrier == Datagram => {
-                self.route.cookies.retain(|it| it.0 != node);
-                self.route.cookies.push((node, cookie));
+                self.route.record_cookie(node, cookie);
+                self.silence.has_hint |= !request.is_probe;
                 if schedule.count <= MAX_COOKIE_COUNT {
-                    (schedule.state, self.fallback_time) = (State::Due, now);
+                    schedule.state = State::Due;
+                    // A cookie with each retry must not postpone a rationed connection forever.
+                    if !conditions.has_datagram_path {
+                        self.fallback_time = now;
+                    }
                 }
                 Some(Output::Hint(node, hint))
             }
+            ReplyBody::Hint(hint) if request.is_probe => {
+                schedule.state = State::Stopped;
+                (hint == Hint::UnknownKey).then_some(Output::Hint(node, hint))
+            }
             ReplyBody::Hint(hint) => {
+                self.silence.has_hint |= hint != Hint::Unreachable;
+                conditions.has_datagram_path |= is_shed && carrier == Datagram;
                 // A node may shed alone, so `conditions` decide whether it gets copies.
                 if !matches!((hint, carrier), (Hint::Overloaded, Datagram)) {
                     schedule.state = State::Stopped;
@@ -389,8 +412,13 @@ impl Delivery {
         {
             self.silence.last_carrier_time.get_or_insert(now);
         }
-        let Request { kind, packet, is_large, submit_time, schedules, .. } =
+        let Request { kind, packet, is_large, is_probe, submit_time, schedules, .. } =
             &mut self.requests[index];
+        if *kind == RequestKind::Awaited
+            && self.silence.newest_carrier.is_none_or(|it| it.0 < carrier)
+        {
+            self.silence.newest_carrier = Some((carrier, now));
+        }
         let (schedule, mut packet) = (&mut schedules[carrier as usize], packet.clone());
         let is_new = schedule.count == 0;
         let first_time = if is_new { Some(now) } else { schedule.first_time };
@@ -398,11 +426,8 @@ impl Delivery {
         *schedule =
             Schedule { state: State::Sent, count, first_time, last_time: now, is_in_flight };
         match carrier {
-            Datagram => {
-                packet.cookie =
-                    self.route.cookies.iter().find(|it| it.0 == packet.node).map(|it| it.1)
-            }
-            Https if !*is_large => self.silence.connection = Some((packet.node, now)),
+            Datagram => packet.cookie = self.route.get_cookie(packet.node),
+            Https if !*is_large && !*is_probe => self.silence.connection = Some((packet.node, now)),
             Relay | Https => {}
         }
         let is_silent = self.pending.is_some_and(|it| it.silent_since < *submit_time);
@@ -424,7 +449,14 @@ impl Delivery {
             let factor = 1 + u32::from(conditions.is_overloaded && timeout_count > 0);
             timeout = add_jitter(timeout * factor, conditions.jitter);
         }
-        Some(send_time.map_or(Duration::ZERO, |time| time + timeout))
+        // A retry could not leave before the relay's response, which may well have the reply.
+        let relay_time =
+            Some(self.get_relay_timeout(conditions)).filter(|_| self.awaits_only_relay());
+        Some(
+            send_time.map_or(Duration::ZERO, |time| {
+                (time + timeout).max(relay_time.unwrap_or_default())
+            }),
+        )
     }
 
     pub fn get_reachability(&self, now: Duration, conditions: &Conditions) -> Reachability {
@@ -457,6 +489,13 @@ impl Delivery {
         }
     }
 
+    /// Marks `id` as a request to a node that may have replaced the account's owner.
+    pub fn mark_probe(&mut self, id: RequestId) {
+        if let Some(index) = self.find_request(id) {
+            self.requests[index].is_probe = true;
+        }
+    }
+
     /// Lets the large request `id` use a datagram while HTTPS is silent, if datagrams are allowed.
     pub fn allow_large_datagram(&mut self, id: RequestId) {
         if let Some(index) = self.find_request(id) {
@@ -482,7 +521,7 @@ impl Delivery {
                 let Schedule { state, is_in_flight, .. } = request.schedules[carrier as usize];
                 let is_planned = matches!(
                     (carrier, state),
-                    (_, State::Due | State::Late) | (Relay, State::Sent)
+                    (_, State::Due | State::Late) | (Relay | Datagram, State::Sent)
                 );
                 is_in_flight || is_planned && !request.is_superseded
             })
@@ -517,6 +556,21 @@ impl Delivery {
             [if self.allowed[0][Datagram as usize] { Datagram } else { Relay } as usize]
     }
 
+    pub(super) fn has_recent_datagram(&self, now: Duration) -> bool {
+        self.allowed[0][Datagram as usize] && self.route.has_recent_datagram(now)
+    }
+
+    /// Adds HTTPS to the carriers of this phase's requests.
+    pub(super) fn add_connection(&mut self, now: Duration) {
+        (self.fallback, self.fallback_time, self.connection_time) = (Https, now, Some(now));
+    }
+
+    /// Records a sealed datagram, after which further requests need no connection.
+    fn record_datagram(&mut self, now: Duration) {
+        (self.route.datagram_time, self.has_datagram_reply) = (Some(now), true);
+        self.fallback = self.fallback.min(Datagram);
+    }
+
     /// Adds the next carrier if `carrier`, which has delivered an invalid packet, is the relay.
     fn bypass_faulty_relay(&mut self, now: Duration, carrier: Carrier) {
         if carrier == Relay && self.fallback == Relay {
@@ -538,162 +592,6 @@ impl Delivery {
         let carrier = self.iter_carriers(request).find(|carrier| *carrier >= self.fallback);
         carrier.or_else(|| self.iter_carriers(request).last())
     }
-
-    /// Returns the operator's own round trip, or a guess from the other operators' replies.
-    fn get_round_trip(&self, carrier: Carrier, conditions: &Conditions) -> Option<Duration> {
-        let guess = || conditions.round_trips[carrier as usize].map(get_probe_timeout);
-        self.route.round_trips[carrier as usize].or_else(guess)
-    }
-
-    fn get_timeout(&self, carrier: Carrier, conditions: &Conditions) -> Duration {
-        BASE_TIMEOUT.max(2 * self.get_round_trip(carrier, conditions).unwrap_or_default())
-    }
-
-    /// Returns when to add a carrier, and the next value of `fallback`.
-    fn get_fallback(&self, conditions: &Conditions) -> Option<(Duration, Carrier)> {
-        let is_shed = conditions.is_congested
-            || self.silence.is_shed.contains(&true) && conditions.reply_count < THRESHOLD;
-        let requests = self.requests.iter().filter(|it| !it.is_superseded);
-        let fallbacks =
-            requests.filter(|_| conditions.mode == Mode::Blocked).filter_map(|request| {
-                let carrier = self.select_carrier(request)?;
-                let min_delay = match self.iter_carriers(request).find(|next| *next > carrier)? {
-                    // The operator has just replied, so only the relay keeps its document away.
-                    Https if request.is_sealed_download() => CONNECTION_DELAY,
-                    // Connections to all would take much of the nodes' capacity, so they wait until
-                    // a probe has shown that the hints are forged.
-                    Https
-                        if conditions.is_congested
-                            && conditions.is_overloaded
-                            && !conditions.has_connected =>
-                    {
-                        let interval = OVERLOAD_CONNECTION_DELAY.min(conditions.timeout / 5);
-                        return Some((self.fallback_time + interval * self.probe_number?, Https));
-                    }
-                    Https if is_shed => OVERLOAD_CONNECTION_DELAY,
-                    Https if conditions.round_trips[carrier as usize].is_some() => CONNECTION_DELAY,
-                    Https if carrier == Datagram => BLOCKED_UDP_DELAY,
-                    _ => Duration::ZERO,
-                };
-                let delay = match request.schedules[carrier as usize].state {
-                    State::Failed => Duration::ZERO,
-                    _ => min_delay.max(self.get_timeout(carrier, conditions)),
-                };
-                let time = self.fallback_time + delay.min(conditions.timeout / 3);
-                Some((time, Carrier::ALL[carrier as usize + 1]))
-            });
-        fallbacks.min()
-    }
-
-    /// Iterates over the time, the request's index and the carrier of each planned transmission.
-    fn iter_transmissions<'a>(
-        &'a self,
-        conditions: &'a Conditions,
-    ) -> impl Iterator<Item = (Duration, usize, Carrier)> {
-        let requests = self.requests.iter().enumerate().filter(|(_, it)| !it.is_superseded);
-        requests.flat_map(move |(index, request)| {
-            let last = self.select_carrier(request);
-            let is_used = move |it: &Carrier| {
-                Some(*it) == last || Some(*it) < last && !(*it == Relay && self.avoids_relay)
-            };
-            let large_datagram =
-                (request.has_large_datagram && last == Some(Https)).then_some(Datagram);
-            self.iter_carriers(request).filter(is_used).chain(large_datagram).filter_map(
-                move |carrier| {
-                    Some((self.get_transmit_time(request, carrier, conditions)?, index, carrier))
-                },
-            )
-        })
-    }
-
-    fn get_transmit_time(
-        &self,
-        request: &Request,
-        carrier: Carrier,
-        conditions: &Conditions,
-    ) -> Option<Duration> {
-        let Schedule { state, count, last_time, .. } = request.schedules[carrier as usize];
-        let (is_blocked, is_congested) =
-            (conditions.mode == Mode::Blocked, self.is_congested(conditions));
-        let timeout_count = self.pending.map_or(0, |pending| pending.timeout_count);
-        let mut timeout = self.get_timeout(carrier, conditions);
-        let [relay, _, https] = request.schedules;
-        match (carrier, state) {
-            (_, State::Stopped) | (Https, State::Sent) => return None,
-            (Datagram, _) if request.has_large_datagram => {
-                let delay = back_off(LARGE_DATAGRAM_DELAY, count, 2 * REQUEST_TIMEOUT);
-                let delay = if state == State::Due && count > 0 { Duration::ZERO } else { delay };
-                return is_blocked.then_some(last_time.max(request.submit_time) + delay);
-            }
-            (Relay, _) if request.is_download && relay.is_in_flight => return None,
-            // One copy runs at a time, and the first avoids a relay that may have stopped.
-            (Relay, State::Due)
-                if request.is_download
-                    && self.has_direct_packet
-                    && self.select_carrier(request) == Some(Https)
-                    && (https.state == State::Due || https.is_in_flight) =>
-            {
-                let start_time = https.last_time.max(request.submit_time);
-                return Some(start_time + conditions.get_download_delay());
-            }
-            (Https, State::Due) if request.is_download && relay.is_in_flight => {
-                return Some(relay.last_time + conditions.get_download_delay());
-            }
-            (Https, _)
-                if (is_congested || self.silence.is_shed[Relay as usize])
-                    && !conditions.has_connected
-                    && !request.is_large
-                    && let Some((_, time)) =
-                        self.silence.connection.filter(|it| it.0 == request.packet.node) =>
-            {
-                let interval =
-                    OVERLOAD_CONNECTION_DELAY * (2 << u32::from(conditions.is_overloaded));
-                return is_blocked.then_some(time + interval);
-            }
-            (Datagram | Relay, State::Due)
-                if self.defers_retry && count == 0 && request.kind == RequestKind::Awaited =>
-            {
-                return None;
-            }
-            (_, State::Due) => return Some(Duration::ZERO),
-            (Relay, State::Late)
-                if is_blocked || conditions.has_relay_request && conditions.mode == Mode::Idle =>
-            {
-                return Some(last_time);
-            }
-            // One URL may lead to many relays.
-            (Relay, State::Failed) if count == 1 && self.iter_carriers(request).count() == 1 => {
-                timeout = Duration::ZERO
-            }
-            // Operators serve the same logins, so after two replies only hints prove shedding.
-            (Datagram | Relay, _)
-                if is_congested
-                    && (conditions.is_overloaded || conditions.reply_count < THRESHOLD - 1) =>
-            {
-                return None;
-            }
-            // A node takes the third copy of a first request to mean that its client needs the reply.
-            (Datagram, _)
-                if conditions.mode == Mode::Lingering
-                    && count >= 2
-                    && request.packet.get_id().counter == 0 =>
-            {
-                return None;
-            }
-            // Two early copies, like TCP's tail loss probe, and only if they can shorten the operation.
-            (Datagram, _) if is_blocked && count <= 2 && timeout_count == 0 => {
-                timeout =
-                    self.get_round_trip(carrier, conditions).map_or(timeout, get_probe_timeout);
-                // A start matters less once three others have been answered.
-                return Some(last_time.max(self.fallback_time) + timeout);
-            }
-            (Relay | Https, _) if !is_blocked => return None,
-            // Operators agree on a write before they reply.
-            (Relay, _) if request.is_large => timeout = timeout.max(CONNECTION_DELAY),
-            _ => {}
-        }
-        Some(last_time + back_off(timeout, count - 1 + 2 * timeout_count, 2 * REQUEST_TIMEOUT))
-    }
 }
 
 impl Conditions {
@@ -706,23 +604,12 @@ impl Conditions {
 
 impl Request {
     fn is_sealed_download(&self) -> bool {
-        self.kind == RequestKind::Document && matches!(self.packet.body, RequestBody::Sealed(_))
+        self.is_download && matches!(self.packet.body, RequestBody::Sealed(_))
     }
 }
 
 impl Reachability {
     pub fn get_due_time(self) -> Option<Duration> {
         if let Self::Pending { due_time } = self { Some(due_time) } else { None }
-    }
-}
-
-impl Route {
-    /// Returns the last carrier that a request uses from the start. The earlier ones are used too,
-    /// so one that works again replaces it by being faster.
-    fn get_carrier(&self, now: Duration) -> Carrier {
-        match self.carrier {
-            Some((Datagram, since)) if now >= since + RELAY_BYPASS_DURATION => Relay,
-            entry => entry.map_or(Relay, |(carrier, _)| carrier),
-        }
     }
 }

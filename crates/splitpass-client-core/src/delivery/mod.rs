@@ -3,7 +3,9 @@
 //! A [`Scheduler`] decides what to send when, with one [`Delivery`] per operator. They have no keys,
 //! sockets or clock: the caller supplies packets and the time, and sends what they return.
 
+mod connections;
 mod machine;
+mod route;
 pub(crate) mod timers;
 
 use std::time::Duration;
@@ -12,9 +14,11 @@ use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::transport::{MAX_RELAY_PACKET_COUNT, RelayRequest, RequestPacket};
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
+pub use self::connections::ConnectionPolicy;
 pub use self::machine::{
-    Conditions, Delivery, Mode, Output, PerCarrier, Reachability, RequestKind, Route,
+    Conditions, Delivery, Mode, Output, PerCarrier, Reachability, RequestKind,
 };
+pub use self::route::Route;
 use self::timers::{MIN_BACKOFFS, REQUEST_TIMEOUT, STRAGGLER_DELAY, add_jitter, back_off};
 use crate::Carrier;
 
@@ -27,6 +31,8 @@ pub struct Scheduler {
     /// Since when three operators have replied to their latest requests.
     settled_since: Option<Duration>,
     retry_time: Option<Duration>,
+    /// Silence causes no retry before this time.
+    round_end_time: Duration,
     /// How often each of [`MIN_BACKOFFS`] was used.
     backoff_counts: [u32; 2],
 }
@@ -53,6 +59,7 @@ impl Scheduler {
             conditions,
             settled_since: None,
             retry_time: None,
+            round_end_time: Duration::ZERO,
             backoff_counts: [0; 2],
         }
     }
@@ -67,7 +74,7 @@ impl Scheduler {
         let count = |predicate: fn(&Delivery) -> bool| self.list_operators(predicate).count();
         let (shed_count, reply_count) =
             (count(Delivery::is_shed), count(|it| it.reply_carrier.is_some()));
-        let datagram_hint_count = count(|it| it.silence.is_shed[Carrier::Datagram as usize]);
+        let relayed_count = count(|it| it.reply_carrier == Some(Carrier::Relay));
         // A relay's hints alone must not slow the datagrams.
         let refusing_count = count(|it| {
             it.silence.is_shed[Carrier::Relay as usize] && it.silence.has_connection_failed
@@ -75,13 +82,15 @@ impl Scheduler {
         let is_settled = count(Delivery::is_settled) >= THRESHOLD;
         self.settled_since = is_settled.then(|| self.settled_since.unwrap_or(now));
         self.conditions.reply_count = reply_count;
+        self.conditions.has_relay_reply |= relayed_count > 0;
+        self.conditions.has_datagram_path |=
+            self.deliveries.iter().any(|it| it.has_recent_datagram(now));
         self.conditions.is_congested =
             reply_count < THRESHOLD && (shed_count > 0 || refusing_count >= THRESHOLD);
         self.conditions.is_overloaded =
             shed_count >= THRESHOLD || shed_count > 0 && reply_count == 0;
-        // One of three operators is running and honest. Whoever replaces three operators' datagrams
-        // with hints can block connections too.
-        let probe_count = if datagram_hint_count >= THRESHOLD { 1 } else { THRESHOLD as u32 };
+        // One of three operators is running and honest.
+        let probe_count = THRESHOLD as u32;
         let (front, back) =
             self.deliveries.split_at_mut(usize::from(self.conditions.jitter) % OPERATOR_COUNT);
         let silent = (back.iter_mut().chain(front))
@@ -90,7 +99,7 @@ impl Scheduler {
         for (number, delivery) in (1..).zip(silent) {
             delivery.probe_number = (open_count < probe_count).then_some(probe_count.min(number));
             // A failed connection shows nothing about a relay's hints, so another joins the last.
-            open_count += u32::from(probe_count == 1 || !delivery.silence.has_connection_failed);
+            open_count += u32::from(!delivery.silence.has_connection_failed);
         }
         // All operators serve the same logins, so one of them, in turn, decides each retry. Its
         // reply is the first, which releases the other requests, or the third.
@@ -109,6 +118,9 @@ impl Scheduler {
     pub fn poll_transmits(&mut self, now: Duration) -> Vec<Transmit> {
         let (mut transmits, mut packets, mut awaited_count) = (Vec::new(), Vec::new(), 0);
         self.deliveries.iter_mut().for_each(|it| it.handle_timeout(now, &self.conditions));
+        while let Some((_, offset)) = self.select_connection().filter(|it| it.0 <= now) {
+            self.deliveries[offset].add_connection(now);
+        }
         let mut conditions = self.conditions;
         while let Some(transmit) =
             self.deliveries.iter_mut().find_map(|it| it.poll_transmit(now, &conditions))
@@ -141,7 +153,8 @@ impl Scheduler {
 
     /// Returns when to call [`Self::poll_transmits`] next.
     pub fn poll_timeout(&self) -> Option<Duration> {
-        self.deliveries.iter().filter_map(|it| it.poll_timeout(&self.conditions)).min()
+        let times = self.deliveries.iter().filter_map(|it| it.poll_timeout(&self.conditions));
+        times.chain(self.select_connection().map(|it| it.0)).min()
     }
 
     /// Returns when the unanswered request to `operator` may be replaced, if there is one.
@@ -153,7 +166,16 @@ impl Scheduler {
     pub fn poll_retry_timeout(&self) -> Duration {
         let due_time = OperatorIndex::ALL.into_iter().filter_map(|it| self.get_due_time(it)).min();
         let straggler_time = self.settled_since.map_or(Duration::MAX, |it| it + STRAGGLER_DELAY);
-        self.retry_time.unwrap_or(due_time.unwrap_or_default().min(straggler_time))
+        self.retry_time.unwrap_or(
+            due_time.map_or(Duration::ZERO, |it| it.max(self.round_end_time)).min(straggler_time),
+        )
+    }
+
+    /// Gives the next requests time before the silent operators cause a connection or a retry. The
+    /// round probably succeeds without them.
+    pub fn begin_round(&mut self, now: Duration) {
+        self.deliveries.iter_mut().for_each(|it| it.fallback_time = now);
+        self.round_end_time = now + REQUEST_TIMEOUT;
     }
 
     /// Ends the current backoff at `now`, and makes the next one the shortest.

@@ -9,15 +9,19 @@ pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// Covers a network's jitter, and a node's batch and disk sync.
 const JITTER_MARGIN: Duration = Duration::from_millis(10);
 
-/// The silence after which a carrier that works for other operators gets the help of HTTPS. It
-/// covers a retransmission, and the second round of a login that does not need the operator.
-pub(super) const CONNECTION_DELAY: Duration = scale(BASE_TIMEOUT, 3, 1);
+/// The silence after which a relay that has worked for an operator gets the help of HTTPS. It covers
+/// a retransmission on the relay's link.
+pub(crate) const CONNECTION_DELAY: Duration = scale(BASE_TIMEOUT, 3, 1);
 /// The silence after which UDP counts as blocked, if no operator's datagram has arrived.
 pub(super) const BLOCKED_UDP_DELAY: Duration = scale(BASE_TIMEOUT, 5, 4);
 /// Replaces both while operators shed load. Only forged hints make a connection useful then.
 pub(super) const OVERLOAD_CONNECTION_DELAY: Duration = scale(REQUEST_TIMEOUT, 2, 1);
 /// The silence after which a failed connection marks an operator as unreachable.
 pub(super) const UNREACHABLE_DELAY: Duration = scale(REQUEST_TIMEOUT, 3, 2);
+/// The least silence after which an operator that its peers report as silent is out of service.
+pub(super) const MIN_OUTAGE_SILENCE: Duration = scale(BASE_TIMEOUT, 3, 2);
+/// How long a sealed datagram from any operator shows that UDP works for the client.
+pub(super) const DATAGRAM_PATH_LIFETIME: Duration = scale(REQUEST_TIMEOUT, 60, 1);
 /// How long datagrams accompany the requests to a relay that they have overtaken.
 pub(super) const RELAY_BYPASS_DURATION: Duration = scale(REQUEST_TIMEOUT, 60, 1);
 

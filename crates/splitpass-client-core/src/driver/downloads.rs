@@ -5,12 +5,12 @@
 
 use std::time::Duration;
 
-use splitpass_protocol::encoding::encode;
-use splitpass_protocol::message::Request;
+use splitpass_protocol::encoding::{decode, encode};
+use splitpass_protocol::message::{Reply, Request};
 use splitpass_protocol::transport::{RequestBody, RequestId};
-use splitpass_protocol::{NodeId, OperatorIndex, THRESHOLD};
+use splitpass_protocol::{NodeId, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
-use super::{Driver, build_packet};
+use super::{Driver, build_packet, list_carriers};
 use crate::delivery::timers::{REQUEST_TIMEOUT, scale};
 use crate::delivery::{Mode, RequestKind};
 use crate::operation::Operation;
@@ -26,6 +26,8 @@ pub(super) struct Downloads {
     /// In the order of their creation.
     entries: Vec<Download>,
     searches: Vec<Search>,
+    /// For each operator, the time before which no further search begins.
+    search_times: [Duration; OPERATOR_COUNT],
     is_expedited: bool,
 }
 
@@ -35,7 +37,7 @@ pub(crate) enum DownloadKind {
     Sealed,
     /// The client lacks the operator's transport key.
     Unsealed,
-    /// Unsealed, and to a node that may no longer exist.
+    /// To a node that may no longer exist. By datagram it asks only for the document's digest.
     Probe,
 }
 
@@ -96,6 +98,7 @@ impl Driver {
             nodes.retain(|node| *node != owner);
         }
         if !nodes.is_empty()
+            && operation.get_monotonic_time() >= self.downloads.search_times[operator.to_offset()]
             && let Some(_permit) = acquire_permit(operation, operator, DownloadKind::Probe)
         {
             let random = u16::from_le_bytes(operation.client.shared.platform.generate_bytes());
@@ -219,12 +222,68 @@ impl Driver {
                 (it.kind, it.target) == (kind, target) && now - it.start_time < max_age
             };
             if !self.downloads.entries.iter().any(is_running) {
-                let id = Some(self.send_unsealed_request(operation, target));
+                let id = self.send_probe(operation, target);
                 let download = Download { kind, target, id, start_time: now, permit: None };
                 self.downloads.entries.push(download);
             }
         }
         self.downloads.searches.iter().map(|it| it.batch_time).min().unwrap_or(Duration::MAX)
+    }
+
+    /// A relay passes on only an unsealed request for a removed node, and HTTPS can carry the document.
+    fn send_probe(
+        &mut self,
+        operation: &Operation,
+        target @ (operator, node): (OperatorIndex, NodeId),
+    ) -> Option<RequestId> {
+        if !matches!(list_carriers(operation, self.socket.has_datagrams()), [false, true, _]) {
+            return Some(self.send_unsealed_request(operation, target));
+        }
+        let request = encode(&Request::GetStatus);
+        let id = self.send(operation, (operator, Some(node)), &request, RequestKind::Document)?;
+        self.scheduler.deliveries[operator.to_offset()].mark_probe(id);
+        Some(id)
+    }
+
+    /// Returns whether `id` is a probe, and then handles its `reply`. A node that names a known
+    /// document shows that the silent owner is slow or down, and not removed.
+    pub(super) fn handle_probe_reply(
+        &mut self,
+        operation: &Operation,
+        id: RequestId,
+        reply: &[u8],
+    ) -> bool {
+        let Some(index) = self.find_probe(id) else { return false };
+        let (operator, _) = self.downloads.entries[index].target;
+        let is_new =
+            |it: Reply| !operation.client.shared.has_document(operator, &it.cluster_digest);
+        if decode(reply).is_ok_and(is_new) {
+            return self.replace_probe(operation, id);
+        }
+        self.downloads.searches.retain(|it| it.operator != operator);
+        self.cancel_downloads(|it| (it.kind, it.target.0) == (DownloadKind::Probe, operator));
+        // That node's copy may lag, so a later search asks another.
+        self.downloads.search_times[operator.to_offset()] =
+            operation.get_monotonic_time() + operation.client.config.timeout / 3;
+        true
+    }
+
+    /// Returns whether `id` is a sealed probe, and then asks its node for the document instead.
+    pub(super) fn replace_probe(&mut self, operation: &Operation, id: RequestId) -> bool {
+        let Some(index) = self.find_probe(id) else { return false };
+        let target = self.downloads.entries[index].target;
+        if !self.scheduler.deliveries[target.0.to_offset()].is_download(id) {
+            self.scheduler.deliveries[target.0.to_offset()].cancel_request(id);
+            self.downloads.entries[index].id = Some(self.send_unsealed_request(operation, target));
+        }
+        true
+    }
+
+    fn find_probe(&self, id: RequestId) -> Option<usize> {
+        self.downloads
+            .entries
+            .iter()
+            .position(|it| (it.kind, it.id) == (DownloadKind::Probe, Some(id)))
     }
 
     fn send_unsealed_request(

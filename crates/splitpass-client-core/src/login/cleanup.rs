@@ -81,6 +81,7 @@ impl Login {
     }
 
     async fn conclude(mut self, result: Result<Proof, ClientError>) -> Outcome {
+        self.outage_query = None;
         let outcome = Outcome {
             operation: self.exchange.operation.clone(),
             priority_token: self.find_priority_token().cloned(),
@@ -148,7 +149,7 @@ impl Login {
         // keeps a residual evaluation, and only its refusal to evaluate without a claim limits those.
         let claimed = self.state.list_offers(|offer| matches!(offer.stage, Stage::Claimed));
         if !is_certified || claimed.iter().any(|it| relayed.contains(it)) {
-            deliver_proofs(&mut self.exchange.operation).await;
+            deliver_proofs(&mut self.exchange.operation, false).await;
         }
     }
 

@@ -11,12 +11,14 @@ mod outage;
 mod pending_proofs;
 mod state;
 
+use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
+use futures::FutureExt as _;
 use futures::channel::oneshot;
-use futures::future::{Either, select};
 use splitpass_crypto::{
     ClientSession, ClientSignature, Digest, OpenedEnvelope, SigningKey, SymmetricKey,
     WrappedDeviceKey,
@@ -35,10 +37,14 @@ use splitpass_protocol::ticket::Action as TicketAction;
 use splitpass_protocol::transport::PriorityToken;
 use splitpass_protocol::{AttemptId, OPERATOR_COUNT, OperatorIndex, THRESHOLD, Timestamp};
 
-use self::decision::{Action, KeyChange, Retry, Verdict, is_limit_full, select_action};
+use self::decision::{
+    Action, KeyChange, Retry, Verdict, find_awaited_operator, is_limit_full, select_action,
+    select_connection_policy,
+};
 use self::handshake::{Candidate, ElementOrigin, MIN_TIME_AFTER_SEARCH, SearchResult};
 pub(super) use self::handshake::{Handshake, UndecidedAttempt};
 use self::older_keys::{split_keys, try_older_keys};
+use self::outage::wait_for_outages;
 pub(super) use self::pending_proofs::ProofCache;
 use self::pending_proofs::deliver_proofs;
 use self::state::{Context, Phase, Rejection, Reply, Stage, State};
@@ -47,7 +53,7 @@ use super::device::Device;
 use super::exchange::{Event, Exchange, OperatorReply};
 use super::operation::{Failure, Operation};
 use super::quorum::{SignatureCollector, TicketRefusals};
-use super::{ClientError, DeviceState, Ticket};
+use super::{ClientError, DeviceState, PlatformFuture, Ticket};
 
 /// What three operators returned for the password.
 pub(super) struct Proof {
@@ -90,6 +96,8 @@ struct Login {
     payloads: SignatureCollector<Statement, CredentialDetails>,
     refresh_interval: u32,
     priority_tokens: [Option<PriorityToken>; OPERATOR_COUNT],
+    /// Runs beside `exchange` until it sets [`State::outages`].
+    outage_query: Option<PlatformFuture<OperatorSet>>,
     /// Whether a proof of the attempt is among the client's pending ones.
     has_saved_proof: bool,
     /// Whether the attempt was offered to the next login, as [`UndecidedAttempt`].
@@ -115,7 +123,7 @@ pub(super) async fn prove_password(
     ticket: Option<&Ticket>,
 ) -> Result<Proof, ClientError> {
     operation.priority_token.clone_from(&device.get_state().priority_token);
-    deliver_proofs(operation).await;
+    deliver_proofs(operation, true).await;
     let mut outcome = loop {
         let state = device.get_state();
         let login = Login::new(operation.clone(), &handshake, purpose.clone(), state, ticket);
@@ -219,6 +227,7 @@ impl Login {
             payloads: SignatureCollector::default(),
             refresh_interval: u32::MAX,
             priority_tokens: Default::default(),
+            outage_query: None,
             has_saved_proof: false,
             is_undecided: false,
             exchange: Exchange::new(operation),
@@ -261,11 +270,11 @@ impl Login {
                 Action::ProcessEvaluations => self.process_evaluations().await?,
                 Action::Repeat(operators) => self.send_start(operators, None),
                 Action::FetchOutages(members) => {
-                    self.exchange.operation.has_four_rejections = true;
-                    self.state.awaited_operator = (self.state.contacted - members).iter().next();
-                    let outages = outage::fetch_outages(self.exchange.operation.clone(), members);
-                    self.state.outages =
-                        Some(self.exchange.run_concurrently(Box::pin(outages)).await);
+                    let suspects = self.state.list_operators(|it| it.reply.is_none());
+                    let operation = self.exchange.operation.clone();
+                    self.state.outages = Some(OperatorSet::default());
+                    self.outage_query =
+                        Some(Box::pin(wait_for_outages(operation, members, suspects)));
                 }
                 Action::BackOff { release, key_change } => self.back_off(release, key_change)?,
                 Action::Retry(retry) => self.retry(retry),
@@ -286,10 +295,20 @@ impl Login {
         wake_time: Duration,
         cancellation: &mut oneshot::Receiver<()>,
     ) -> Option<Event> {
-        match select(pin!(self.exchange.wait_for_event_until(wake_time)), cancellation).await {
-            Either::Left((event, _)) => event,
-            Either::Right(_) => Some(Event::Deadline),
-        }
+        let mut event = pin!(self.exchange.wait_for_event_until(wake_time));
+        poll_fn(|context| {
+            if let Some(query) = &mut self.outage_query
+                && let Poll::Ready(outages) = query.poll_unpin(context)
+            {
+                (self.state.outages, self.outage_query) = (Some(outages), None);
+                return Poll::Ready(None);
+            }
+            match event.poll_unpin(context) {
+                Poll::Pending => cancellation.poll_unpin(context).map(|_| Some(Event::Deadline)),
+                event => event,
+            }
+        })
+        .await
     }
 
     /// Returns whether three operators have counted the repeated element of another password.
@@ -306,10 +325,17 @@ impl Login {
             let state = self.state.get_operator_mut(operator);
             let delivery = &deliveries[operator.to_offset()];
             state.reachability = delivery.get_reachability(now, conditions);
+            state.silent_since = delivery.pending.map(|it| it.silent_since);
             state.last_carrier_time = delivery.silence.last_carrier_time;
+            state.silence_timeout = delivery.get_silence_timeout(conditions);
         }
         self.state.record_throttling();
-        let operation = &self.exchange.operation;
+        let operation = &mut self.exchange.operation;
+        self.exchange.driver.scheduler.conditions.connection_policy =
+            select_connection_policy(&self.state, operation.client.config.timeout);
+        if let Some(operator) = find_awaited_operator(&self.state, now) {
+            (self.state.awaited_operator, operation.has_four_rejections) = (Some(operator), true);
+        }
         let max_age = operation.cluster.get_settings().get_context_lifetime() / 3;
         self.state.is_timestamp_fresh =
             operation.estimate_time().abs_diff(self.state.context.timestamp) <= max_age;
@@ -332,6 +358,11 @@ impl Login {
             Some(KeyChange::Rotate) => self.state.owner_keys.rotate_right(1),
             Some(KeyChange::Discard) => drop(self.state.owner_keys.pop()),
             None => {}
+        }
+        // Each key is new only once, and ten of them must fit the timeout.
+        if self.state.owner_keys.last().is_some_and(|key| self.state.find_used_key(key).is_none()) {
+            let now = self.exchange.get_time();
+            self.exchange.driver.scheduler.reset_backoff(now);
         }
         let (account, attempt) = (self.exchange.operation.account, self.attempt);
         for operator in release.iter() {
@@ -555,20 +586,18 @@ impl Login {
         match self.handshake.search(&mut self.exchange, profile, &candidates).await? {
             SearchResult::Opened(envelope, sessions) => {
                 if self.opened.replace((envelope, profile_index)).is_none() {
-                    // The second round probably succeeds without the silent operators.
                     let now = self.exchange.get_time();
-                    self.exchange
-                        .driver
-                        .scheduler
-                        .deliveries
-                        .iter_mut()
-                        .for_each(|it| it.fallback_time = now);
+                    self.exchange.driver.scheduler.begin_round(now);
                 }
                 (self.state.is_opened, self.state.rejection) = (true, None);
+                self.outage_query = None;
                 self.send_finish(members, sessions);
             }
             SearchResult::Rejected { is_consistent } => {
                 let previous = self.state.rejection;
+                if previous.is_none_or(|it| it.members != members) {
+                    (self.state.outages, self.outage_query) = (None, None);
+                }
                 let deadline = previous.map_or(self.exchange.operation.deadline, |it| it.deadline);
                 let was_consistent = previous.is_none_or(|it| it.is_consistent);
                 let is_timeout_short =

@@ -17,6 +17,7 @@ use splitpass_protocol::message::{MAX_PASSWORD_PROOF_COUNT, PasswordProof, Reque
 use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::{AccountId, OPERATOR_COUNT, OperatorIndex, Timestamp};
 
+use crate::delivery::ConnectionPolicy;
 use crate::delivery::timers::{REQUEST_TIMEOUT, STRAGGLER_DELAY, scale};
 use crate::exchange::{Event, Exchange, OperatorReply};
 use crate::items::{Items, log_failure};
@@ -82,7 +83,9 @@ pub(super) async fn save_proofs(operation: &Operation, proofs: &[PendingProof]) 
 
 /// Delivers the account's proofs in the background. If a quorum needs one of their holders, waits
 /// for the delivery, but at most for [`REQUEST_TIMEOUT`].
-pub(super) async fn deliver_proofs(operation: &mut Operation) {
+///
+/// A holder is usually slow. So if the delivery `precedes_login`, one that it does not need gets no copy.
+pub(super) async fn deliver_proofs(operation: &mut Operation, precedes_login: bool) {
     let stored = operation.clone();
     let stored = operation.exclude_from_timeout(load_stored_proofs(&stored)).await;
     let mut proofs: Vec<_> = (operation.client.shared.proof_cache.0.lock().iter())
@@ -104,12 +107,18 @@ pub(super) async fn deliver_proofs(operation: &mut Operation) {
     let holders =
         OperatorSet::from_fn(|it| proofs.iter().any(|proof| proof.is_holder[it.to_offset()]));
     let (sender, receiver) = oneshot::channel();
+    let has_quorum = operation.has_quorum_without(holders);
     operation.client.spawn(async move {
         let mut exchange = Exchange::new(delivery);
+        if has_quorum {
+            let conditions = &mut exchange.driver.scheduler.conditions;
+            conditions.connection_policy = ConnectionPolicy::NEVER;
+            conditions.sends_datagrams_once = precedes_login;
+        }
         send_proofs(&mut exchange, &mut proofs, sender).await;
         save_proofs(&exchange.operation, &proofs).await;
     });
-    if !operation.has_quorum_without(holders) {
+    if !has_quorum {
         // A short timeout must leave time for the login itself.
         let timeout = REQUEST_TIMEOUT.min(operation.client.config.timeout / 4);
         select(receiver, operation.get_platform().sleep(timeout)).await;
@@ -164,8 +173,10 @@ async fn send_proofs(
                     due = OperatorSet::from_fn(|it| it == operator);
                 }
             }
-            Some(Event::Retry) => due = exchange.list_due(),
-            Some(Event::Stall) => {}
+            Some(Event::Retry) if !exchange.driver.scheduler.conditions.sends_datagrams_once => {
+                due = exchange.list_due()
+            }
+            Some(Event::Retry | Event::Stall) => {}
             Some(Event::Deadline) => return,
             None => sender = None,
         }

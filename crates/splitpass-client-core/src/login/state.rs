@@ -26,7 +26,7 @@ pub(super) struct State {
     pub used_keys: Vec<(PublicSigningKey, OperatorSet)>,
     /// Whether a rejection waits for silent operators until the timeout.
     pub requires_all_answers: bool,
-    /// The operators that all members of a rejection report as silent, once they were asked.
+    /// The operators that all members of a rejection have reported as silent, once they are asked.
     pub outages: Option<OperatorSet>,
     /// The only operator that a rejection by the four others has awaited beyond its silence timeout.
     pub awaited_operator: Option<OperatorIndex>,
@@ -62,8 +62,12 @@ pub(crate) struct Context {
 #[derive(Default)]
 pub(super) struct OperatorState {
     pub reachability: Reachability,
+    /// Since when its requests are unanswered.
+    pub silent_since: Option<Duration>,
     /// Since when the operator is silent on every carrier.
     pub last_carrier_time: Option<Duration>,
+    /// When it will have sent nothing for three round trips.
+    pub silence_timeout: Option<Duration>,
     /// The latest reply. It stays while the request is repeated.
     pub reply: Option<Reply>,
     /// The latest version tag and its context. It outlasts the release of a reservation.
@@ -191,6 +195,14 @@ impl State {
         self.operators.iter().filter_map(get_key).find_map(|key @ (group, profile_index)| {
             let members = self.list_operators(|other| get_key(other) == Some(key));
             (members.count() >= THRESHOLD).then_some((members, group, profile_index))
+        })
+    }
+
+    /// Returns the rejection, unless another context or owner key follows it.
+    pub fn get_current_rejection(&self) -> Option<Rejection> {
+        self.rejection.filter(|rejection| {
+            rejection.context == self.context
+                && rejection.context.owner_key.as_ref() == self.owner_keys.last()
         })
     }
 

@@ -149,7 +149,17 @@ fn count_https_failures(utilization: f64) -> usize {
 
 #[test]
 fn returning_devices_that_have_only_https_log_in_during_an_overload() {
-    assert_eq!(count_https_failures(3.0), 0);
+    assert_eq!([3.0, 4.0].map(count_https_failures), [0; 2]);
+}
+
+#[test]
+fn service_is_normal_within_two_seconds_of_an_overload_by_logins_that_retry() {
+    let scenario = build_scenario().with_peak_load(0..15, 0.8).with_peak_load(1..11, 2.2);
+    let report = run_load(&scenario, 1);
+    let latencies = report.get_interval(13..15).latencies;
+    assert!(latencies.len() > 1000);
+    let p99 = Interval::compute_quantile(&latencies, 0.99);
+    assert!(p99 <= 300.0, "{p99} ms");
 }
 
 /// Five nodes take turns of 12 ms on one core, for 35 s. A load of 0.2 is their capacity.
@@ -227,6 +237,12 @@ fn count_unknown_outcomes(login_carrier: Carrier) -> usize {
     let latencies = run_load(&scenario, 1).get_interval(ALL_SECONDS).write_latencies;
     assert!(latencies.len() > 30);
     Interval::count_failures(&latencies)
+}
+
+/// The write has no datagram, and its login has opened no connection.
+#[test]
+fn writes_that_need_new_connections_get_replies_in_an_overload() {
+    assert_eq!(count_unknown_outcomes(Carrier::Datagram), 0);
 }
 
 #[test]

@@ -12,13 +12,16 @@ use std::time::Duration;
 use splitpass_protocol::THRESHOLD;
 use splitpass_protocol::subsets::{OperatorSet, select_by_rank};
 
-use super::state::{OperatorState, Phase, Rejection, Reply, Stage, State};
+pub(super) use self::rejection::{find_awaited_operator, select_connection_policy};
+use super::state::{OperatorState, Phase, Reply, Stage, State};
 use crate::delivery::Reachability;
 use crate::delivery::timers::{REQUEST_TIMEOUT, scale};
 
 /// A timeout this soon after the guess limit was full is due to the limit. It covers a backoff, a
 /// wait for capacity, and the rounds and the search that follow.
 const FULL_LIMIT_DELAY: Duration = scale(REQUEST_TIMEOUT, 3, 1);
+/// The silence after which a login stops counting on an operator to admit its key. It covers a retry.
+const NEXT_KEY_DELAY: Duration = scale(REQUEST_TIMEOUT, 8, 5);
 /// It also stands for [`Reply::Busy`], which names no delay.
 const MIN_RETRY_AFTER_S: u32 = 1;
 
@@ -31,7 +34,7 @@ pub(super) enum Action {
     ProcessEvaluations,
     /// Repeats the start to these silent operators, without a backoff.
     Repeat(OperatorSet),
-    /// Asks these operators which others are out of service.
+    /// Begins to ask these operators whether the silent ones are out of service.
     FetchOutages(OperatorSet),
     /// Releases these reservations for the duration of the backoff.
     BackOff {
@@ -87,11 +90,7 @@ pub(super) fn select_action(state: &State, now: Duration) -> Action {
     if state.has_new_evaluation && (state.is_opened || state.find_search_members().is_some()) {
         return Action::ProcessEvaluations;
     }
-    let is_current = |rejection: &Rejection| {
-        rejection.context == state.context
-            && rejection.context.owner_key.as_ref() == state.owner_keys.last()
-    };
-    let rejection = state.rejection.filter(is_current);
+    let rejection = state.get_current_rejection();
     match (rejection.and_then(|it| rejection::select_action(state, it, now)), state.phase) {
         (Some(action), Phase::Waiting) | (Some(action @ Action::Fail(_)), _) => action,
         (_, Phase::Stalled) => select_stall_action(state, now),
@@ -152,13 +151,13 @@ fn select_stall_action(state: &State, now: Duration) -> Action {
 }
 
 /// Returns whether an operator throttles the key, and a quorum without `unable` needs one that refuses
-/// or has been silent for [`REQUEST_TIMEOUT`], or the version tags differ.
+/// or has been silent for [`NEXT_KEY_DELAY`], or the version tags differ.
 fn should_try_next_key(state: &State, unable: OperatorSet, now: Duration) -> bool {
     let excluded = OperatorSet::from_fn(|operator| {
         let own = state.get_operator(operator);
         unable.contains(operator)
             || own.get_current_reply().is_some_and(|reply| reply != Reply::Accepted)
-            || own.last_carrier_time.is_some_and(|time| now >= time + REQUEST_TIMEOUT)
+            || own.silent_since.is_some_and(|time| now >= time + NEXT_KEY_DELAY)
     });
     has_better_key(state)
         && !state.list_throttling().is_empty()

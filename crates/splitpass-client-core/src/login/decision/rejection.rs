@@ -7,12 +7,12 @@
 
 use std::time::Duration;
 
-use splitpass_protocol::THRESHOLD;
 use splitpass_protocol::subsets::OperatorSet;
+use splitpass_protocol::{OperatorIndex, THRESHOLD};
 
 use super::{Action, KeyChange, MIN_RETRY_AFTER_S, Verdict, list_releasable};
-use crate::delivery::Reachability;
-use crate::delivery::timers::{REQUEST_TIMEOUT, scale};
+use crate::delivery::timers::{CONNECTION_DELAY, REQUEST_TIMEOUT, scale};
+use crate::delivery::{ConnectionPolicy, Reachability};
 use crate::login::state::{OperatorState, Rejection, Reply, State};
 
 /// How long after the third evaluation a rejection waits for an operator that has never replied.
@@ -40,23 +40,23 @@ enum Availability {
 
 /// Ends the login once no absent operator is expected to answer. Returns `None` while one is.
 pub(super) fn select_action(state: &State, rejection: Rejection, now: Duration) -> Option<Action> {
+    let query_time = get_query_time(state, rejection).filter(|_| now < rejection.deadline);
+    if query_time.is_some_and(|time| time <= now) {
+        return Some(Action::FetchOutages(rejection.members));
+    }
     let mut end_times = Vec::new();
     for index in (state.contacted - rejection.members).iter() {
         let operator = state.get_operator(index);
-        match classify_operator(state, operator, rejection, now) {
+        match classify_operator(state, index, rejection, now) {
             Availability::Throttling => {}
             Availability::Expected => return None,
             _ if is_awaited_until_timeout(state, operator, rejection) => return None,
-            Availability::Excluded if is_silent(operator) => match state.outages {
-                // Any three evaluations are consistent, so a single liar among them goes unnoticed.
-                _ if rejection.members.count() == THRESHOLD => return None,
-                _ if now >= rejection.deadline => {}
-                // Four include two honest members, which tell an outage from a slow reply.
-                None => return Some(Action::FetchOutages(rejection.members)),
-                Some(outages) if outages.contains(index) => {}
-                Some(_) => return Some(Action::Wait(rejection.deadline)),
-            },
-            Availability::Excluded => {}
+            Availability::Excluded if !is_silent(operator) => {}
+            // Any three evaluations are consistent, so a single liar among them goes unnoticed.
+            Availability::Excluded if rejection.members.count() == THRESHOLD => return None,
+            // Four include two honest members, which tell an outage from a slow reply.
+            Availability::Excluded if now >= rejection.deadline || has_outage(state, index) => {}
+            Availability::Excluded => return Some(Action::Wait(rejection.deadline)),
             Availability::Silent(end_time) => end_times.push((index, end_time)),
         }
     }
@@ -68,7 +68,7 @@ pub(super) fn select_action(state: &State, rejection: Rejection, now: Duration) 
         return Some(Action::Repeat(overdue));
     }
     if let Some(time) = end_times.iter().map(|&(index, time)| get_due_time(index).min(time)).min() {
-        return Some(Action::Wait(time));
+        return Some(Action::Wait(query_time.map_or(time, |it| it.min(time))));
     }
     Some(match select_verdict(state, rejection, now)? {
         Verdict::Throttled { .. } if state.owner_keys.len() > 1 => Action::BackOff {
@@ -86,8 +86,8 @@ pub(super) fn select_verdict(
     now: Duration,
 ) -> Option<Verdict> {
     let mut remaining = ((state.contacted - rejection.members).iter())
+        .filter(|it| classify_operator(state, *it, rejection, now) != Availability::Excluded)
         .map(|index| state.get_operator(index))
-        .filter(|it| classify_operator(state, it, rejection, now) != Availability::Excluded)
         .peekable();
     if remaining.peek().is_none() {
         return Some(Verdict::InvalidCredentials);
@@ -101,13 +101,75 @@ pub(super) fn select_verdict(
     Some(Verdict::Throttled { retry_after_s })
 }
 
+/// Returns when the absent operators get connections, which a verdict needs unless they have an outage.
+///
+/// Most rejections are typos, and most silent operators are slow or paused. So it is late, unless a
+/// lie is likely or a refused connection could end the wait.
+pub(in crate::login) fn select_connection_policy(
+    state: &State,
+    timeout: Duration,
+) -> ConnectionPolicy {
+    let Some(rejection) = state.rejection else { return ConnectionPolicy::Quorum };
+    let needs_connection =
+        |index| has_outage(state, index) && get_outage_time(state, index, rejection).is_none();
+    let last_time = rejection.deadline.saturating_sub(REQUEST_TIMEOUT.max(timeout / 3));
+    ConnectionPolicy::From(if (state.contacted - rejection.members).iter().any(needs_connection) {
+        Duration::ZERO
+    } else if !rejection.is_consistent || state.requires_all_answers {
+        last_time.min(rejection.first_start_time + CONNECTION_DELAY)
+    } else {
+        last_time
+    })
+}
+
+/// Returns the only operator that a rejection by the four others awaits beyond its silence timeout.
+pub(in crate::login) fn find_awaited_operator(
+    state: &State,
+    now: Duration,
+) -> Option<OperatorIndex> {
+    let rejection = state.get_current_rejection().filter(|it| it.members.count() > THRESHOLD)?;
+    (state.contacted - rejection.members).iter().find(|index| {
+        let operator = state.get_operator(*index);
+        is_silent(operator)
+            && !is_awaited_until_timeout(state, operator, rejection)
+            && classify_operator(state, *index, rejection, now) == Availability::Excluded
+    })
+}
+
+/// Returns when to ask the members about the silent operators, unless they were asked or the answer
+/// would not count. Three members first give the others time to answer.
+fn get_query_time(state: &State, rejection: Rejection) -> Option<Duration> {
+    let is_useful =
+        |it: &OperatorState| is_silent(it) && !is_awaited_until_timeout(state, it, rejection);
+    let delay =
+        if rejection.members.count() > THRESHOLD { Duration::ZERO } else { CONNECTION_DELAY };
+    (state.outages.is_none() && !state.list_operators(is_useful).is_empty())
+        .then_some(rejection.first_start_time + delay)
+}
+
+fn has_outage(state: &State, index: OperatorIndex) -> bool {
+    state.outages.is_some_and(|outages| outages.contains(index))
+}
+
+/// Returns when four members' reports of an outage exclude the operator, if it sends nothing until then.
+fn get_outage_time(state: &State, index: OperatorIndex, rejection: Rejection) -> Option<Duration> {
+    let operator = state.get_operator(index);
+    operator.silence_timeout.filter(|_| {
+        rejection.members.count() > THRESHOLD
+            && has_outage(state, index)
+            && operator.reply.is_none()
+            && !is_awaited_until_timeout(state, operator, rejection)
+    })
+}
+
 fn classify_operator(
     state: &State,
-    operator: &OperatorState,
+    index: OperatorIndex,
     rejection: Rejection,
     now: Duration,
 ) -> Availability {
-    match classify_latest_reply(state, operator, rejection, now) {
+    let operator = state.get_operator(index);
+    match classify_latest_reply(state, index, rejection, now) {
         // It was in service, and only its guess limit withheld the evaluation.
         Availability::Excluded
             if operator.has_lacked_capacity && !operator.is_malicious(rejection) =>
@@ -120,11 +182,11 @@ fn classify_operator(
 
 fn classify_latest_reply(
     state: &State,
-    operator: &OperatorState,
+    index: OperatorIndex,
     rejection: Rejection,
     now: Duration,
 ) -> Availability {
-    let Rejection { context, version_tag, .. } = rejection;
+    let (operator, Rejection { context, version_tag, .. }) = (state.get_operator(index), rejection);
     match operator.reply {
         _ if operator.is_malicious(rejection) => Availability::Excluded,
         // The operator or the only honest member is stale, and may catch up by a sync.
@@ -147,7 +209,8 @@ fn classify_latest_reply(
         None | Some(Reply::Refused) => {
             let end_time = (rejection.first_start_time + SILENCE_TIMEOUT)
                 .max(rejection.end_time + REPETITION_TIMEOUT)
-                .max(operator.last_carrier_time.unwrap_or(now) + LAST_CARRIER_TIMEOUT);
+                .max(operator.last_carrier_time.unwrap_or(now) + LAST_CARRIER_TIMEOUT)
+                .min(get_outage_time(state, index, rejection).unwrap_or(Duration::MAX));
             if now < end_time { Availability::Silent(end_time) } else { Availability::Excluded }
         }
         _ if operator.reachability == Reachability::Unreachable => Availability::Excluded,

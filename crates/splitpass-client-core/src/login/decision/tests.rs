@@ -8,6 +8,7 @@ use self::Script::*;
 use super::*;
 use crate::login::handshake::Candidate;
 use crate::login::state::Context;
+use crate::login::state::Rejection;
 
 const WAIT: Action = Action::Wait(Duration::MAX);
 const INVALID: Action = Action::Fail(Verdict::InvalidCredentials);
@@ -60,6 +61,7 @@ fn build_state(scripts: [Script; 5], owner_key_count: u8) -> State {
             SendsInvalidElement | NamesProfile(..) => (Reachability::Idle, Some(Reply::Unusable)),
         };
         own.last_carrier_time = (own.reachability != Reachability::Idle).then_some(Duration::ZERO);
+        own.silent_since = own.last_carrier_time;
         own.has_lacked_capacity = own.reply.is_some_and(Reply::lacks_capacity);
         own.has_sent_invalid_element = matches!(script, SendsInvalidElement);
         if let NamesProfile(tag, profile_index) = script {

@@ -1,6 +1,6 @@
 //! Logins with slow, stale, lying and absent operators.
 
-mod outages;
+pub(super) mod outages;
 mod token_lifetime;
 mod unfinished;
 
@@ -84,7 +84,7 @@ fn two_signatures_give_no_session() {
 }
 
 #[test]
-fn wrong_password_is_reported_after_five_answers_or_1750_ms_after_the_third() {
+fn wrong_password_is_reported_after_five_answers_or_300_ms_of_an_outage() {
     let (fixture, mut device) = (Fixture::new(5), DeviceState::default());
     let mut measure_failure = || {
         let (result, duration) = fixture.log_in_with(&fixture.client, "wrong", Some(&mut device));
@@ -94,7 +94,7 @@ fn wrong_password_is_reported_after_five_answers_or_1750_ms_after_the_third() {
     assert!((20..40).contains(&measure_failure()));
     fixture.pause(get_name(1));
     fixture.advance_time(outages::OUTAGE_DURATION);
-    assert!((1770..1790).contains(&(measure_failure() - ROUND_TRIP.as_millis())));
+    assert_eq!(measure_failure(), 300);
     assert_eq!(measure_failure(), TIMEOUT.as_millis(), "the previous login had four answers");
 }
 
@@ -134,10 +134,15 @@ fn rejection_by_exactly_three_operators_waits_for_one_that_is_busy() {
 }
 
 #[test]
-fn wrong_password_with_two_stopped_operators_is_reported_within_two_seconds() {
+fn wrong_password_with_two_stopped_operators_takes_two_seconds_once_the_others_report_them() {
     // A refused connection is no faster, because anyone on the path can forge it.
     let fixture = Fixture::new(25);
     [4, 5].into_iter().for_each(|operator| fixture.crash(get_name(operator)));
+    // Until the others report them, they look like slow ones, which get their connections late.
+    let (result, duration) = fixture.log_in("wrong");
+    assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);
+    assert!(duration < 3 * TIMEOUT / 4, "{duration:?}");
+    fixture.advance_time(outages::OUTAGE_DURATION - duration);
     let (result, duration) = fixture.log_in("wrong");
     assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);
     assert!((7 * SECOND / 4..2 * SECOND).contains(&duration), "{duration:?}");
@@ -153,7 +158,7 @@ fn wrong_password_with_two_silent_operators_is_reported_at_the_timeout() {
 
 #[test]
 fn second_wrong_password_with_silent_operators_waits_until_the_timeout() {
-    let quick = 7 * SECOND / 4..=2 * SECOND - Duration::from_micros(1);
+    let quick = 3 * SECOND / 10..=3 * SECOND / 10;
     // An operator that runs, and only fails this client's requests, is awaited both times.
     let cases = [
         (5, true, quick),

@@ -66,8 +66,8 @@ fn login_tries_its_next_key_beside_an_operator_that_accepts_under_another_tag() 
 }
 
 /// Each change of the key discards the answers that are on their way.
-fn log_in_without_valid_key(round_trip_ms: u32) -> Option<ClientError> {
-    let fixture = Fixture::new(3);
+fn log_in_without_valid_key(seed: u64, round_trip_ms: u32) -> Option<ClientError> {
+    let fixture = Fixture::new(seed);
     let guesser = fixture.create_client_through(&[1, 2, 3]);
     let other_guesser = fixture.create_client_through(&[2, 3, 4]);
     for (index, client) in
@@ -85,15 +85,15 @@ fn log_in_without_valid_key(round_trip_ms: u32) -> Option<ClientError> {
 
 #[test]
 fn login_without_a_valid_key_still_succeeds_through_a_distant_operator() {
-    for round_trip_ms in [300, 900, 1500, 2000] {
-        assert_eq!(log_in_without_valid_key(round_trip_ms), None, "{round_trip_ms} ms");
+    for round_trip_ms in [300, 900, 1500, 2000, 2500] {
+        assert_eq!(log_in_without_valid_key(3, round_trip_ms), None, "{round_trip_ms} ms");
     }
 }
 
 #[test]
 #[should_panic(expected = "the changes of the key outlast the timeout")]
-fn known_issue_login_without_a_valid_key_succeeds_at_a_round_trip_of_2500_ms() {
-    let error = log_in_without_valid_key(2500);
+fn known_issue_login_without_a_valid_key_succeeds_at_a_round_trip_of_3500_ms() {
+    let error = (0..8).find_map(|seed| log_in_without_valid_key(seed, 3500));
     let is_refused =
         matches!(error, Some(ClientError::Unavailable(_) | ClientError::Throttled { .. }));
     assert!(!is_refused, "the changes of the key outlast the timeout");

@@ -26,17 +26,6 @@ fn ten_times_the_capacity_through_a_relay_leaves_it_to_logins() {
 }
 
 #[test]
-#[should_panic(expected = "service is not normal 2 s after the overload")]
-fn service_is_normal_within_two_seconds_of_an_overload_by_logins_that_retry() {
-    let scenario = build_scenario().with_peak_load(0..15, 0.8).with_peak_load(1..11, 2.2);
-    let report = run_load(&scenario, 1);
-    let latencies = report.get_interval(13..15).latencies;
-    assert!(latencies.len() > 1000);
-    let p99 = Interval::compute_quantile(&latencies, 0.99);
-    assert!(p99 <= 300.0, "service is not normal 2 s after the overload");
-}
-
-#[test]
 #[should_panic(expected = "logins fail 2 s after the outage")]
 fn no_login_fails_two_seconds_after_an_outage_of_five_nodes_on_one_core() {
     let scenario = build_shared_core_scenario().with_peak_load(0..24, 0.16);
@@ -46,12 +35,6 @@ fn no_login_fails_two_seconds_after_an_outage_of_five_nodes_on_one_core() {
     assert!(latencies.len() > 1000 && Interval::count_failures(&latencies) == 0);
     let failure_count = Interval::count_failures(&report.get_interval(13..20).latencies);
     assert_eq!(failure_count, 0, "logins fail 2 s after the outage");
-}
-
-#[test]
-#[should_panic(expected = "returning devices that have only HTTPS fail")]
-fn returning_devices_that_have_only_https_log_in_at_four_times_the_capacity() {
-    assert_eq!(count_https_failures(4.0), 0, "returning devices that have only HTTPS fail");
 }
 
 /// Handshakes make the capacity for such logins about a third of the nominal one.
@@ -79,12 +62,4 @@ fn p99_stays_within_300_ms_beside_one_paused_and_one_slow_operator_with_stalls()
         let p99 = Interval::compute_quantile(&latencies, 0.99);
         assert!(p99 <= 300.0, "p99 exceeds 300 ms in an interval of 5 s");
     }
-}
-
-/// The path drops IP fragments, so the write has no datagram, and its login has opened no connection.
-#[test]
-#[should_panic(expected = "writes that need new connections end with an unknown outcome")]
-fn writes_that_need_new_connections_get_replies_in_an_overload() {
-    let unknown_count = count_unknown_outcomes(Carrier::Datagram);
-    assert_eq!(unknown_count, 0, "writes that need new connections end with an unknown outcome");
 }

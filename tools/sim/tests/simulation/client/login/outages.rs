@@ -3,7 +3,7 @@
 use super::*;
 
 /// The silence after which operators report an outage, and one round of heartbeats.
-pub(super) const OUTAGE_DURATION: Duration = Duration::from_secs(13);
+pub(crate) const OUTAGE_DURATION: Duration = Duration::from_secs(13);
 
 /// Makes operators 1 and 2 send another account's envelope, and report an outage of operator 5.
 fn install_liars(fixture: &Fixture) {

@@ -35,19 +35,24 @@ fn cookie_costs_one_round_trip_once() {
 }
 
 #[test]
-fn forged_hint_on_every_datagram_leads_to_https_after_few_packets() {
-    for hint in HINTS {
+fn forged_hint_on_every_datagram_leads_to_https_after_few_packets_unless_it_claims_shedding() {
+    let hints = HINTS.into_iter().filter(|it| !matches!(it, Hint::Overloaded | Hint::RateLimited));
+    // A client whose datagrams have just worked connects only after a third of its timeout.
+    let limits = [(false, 3 * SECOND, 80), (true, TIMEOUT / 3 + 5 * ROUND_TRIP, 90)];
+    for (hint, (has_history, max_duration, max_count)) in hints.cartesian_product(limits) {
         let fixture = Fixture::new(1);
         let capture =
             fixture.intercept_packets(move |network, transmission| match transmission.carrier {
                 Carrier::Datagram => answer_with_hint(&transmission, hint),
                 _ => network.transmit_packet(transmission),
             });
-        let duration = fixture.measure_login(&fixture.client);
+        let fresh_client = fixture.client.with_empty_route_cache();
+        let duration =
+            fixture.measure_login(if has_history { &fixture.client } else { &fresh_client });
         let packet_count = capture.list_transmissions().len();
         assert!(
-            duration < 3 * SECOND && packet_count < 80,
-            "{hint:?}: {duration:?}, {packet_count}"
+            duration < max_duration && packet_count < max_count,
+            "{hint:?}, {has_history}: {duration:?}, {packet_count}"
         );
     }
 }
@@ -73,9 +78,7 @@ fn shed_login_backs_off_with_new_tags_and_names_the_hint() {
         for ((_, earlier), (_, later)) in rounds.iter().tuple_windows() {
             assert!(later.0 - earlier.0 >= 320 * MILLISECOND && later.1 != earlier.1, "{rounds:?}");
         }
-        let (connection_time, _) =
-            packets.iter().find(|it| it.1.carrier == Carrier::Https).unwrap();
-        assert!(*connection_time - packets[0].0 >= 2 * SECOND);
+        assert!(packets.iter().all(|it| it.1.carrier == Carrier::Datagram));
     }
 }
 
@@ -114,16 +117,15 @@ fn sustained_shedding_causes_few_datagrams_and_connections() {
         });
         fixture.log_in(PASSWORD).0.unwrap_err();
         let packets = capture.0.lock().clone();
-        let (connection_time, _) =
-            packets.iter().find(|it| it.1.carrier == Carrier::Https).unwrap();
+        let connection = packets.iter().find(|it| it.1.carrier == Carrier::Https);
         let [datagram_count, connection_count] =
             [Carrier::Datagram, Carrier::Https].map(|it| capture.list_receivers(it).len());
-        (silent_count, datagram_count, connection_count, *connection_time - packets[0].0)
+        (silent_count, datagram_count, connection_count, connection.map(|it| it.0 - packets[0].0))
     });
     for (silent_count, datagram_count, connection_count, connection_delay) in counts {
-        let limits = if silent_count <= 2 { (20, 5) } else { (40, 10) };
+        let limits = if silent_count <= 2 { (20, 0) } else { (40, 10) };
         assert!(datagram_count <= limits.0 && connection_count <= limits.1, "{counts:?}");
-        assert!(connection_delay >= 2 * SECOND, "{counts:?}");
+        assert!(connection_delay.is_none_or(|delay| delay >= TIMEOUT / 3), "{counts:?}");
     }
 }
 

@@ -7,6 +7,7 @@ mod hints;
 mod relays;
 mod replays;
 mod routes;
+mod slow_nodes;
 mod slow_writes;
 mod timing;
 mod unsent_writes;

@@ -96,6 +96,21 @@ fn login_takes_two_relay_requests_if_the_first_response_has_every_running_operat
 }
 
 #[test]
+fn slow_response_causes_no_second_request_to_the_relay() {
+    for delay_ms in [300, 900, 2500] {
+        let (fixture, hooks) = (Fixture::new(0), PostCounter::default());
+        fixture.delay_requests(move |_, _| delay_ms * MILLISECOND);
+        let relay = Some(fixture.network.add_relay(RelayBehavior::Honest));
+        let platform =
+            HookedPlatform { inner: fixture.create_client_driver(), hooks: hooks.clone() };
+        let config = ClientConfig { relay, transport: Some(Carrier::Relay), ..Default::default() };
+        let client = Client::new(fixture.get_cluster(), Arc::new(platform), config);
+        fixture.log_in_with(&client, PASSWORD, None).0.unwrap();
+        assert_eq!(hooks.count.load(Ordering::Relaxed), 2, "{delay_ms} ms");
+    }
+}
+
+#[test]
 fn overdue_finish_ends_the_login_without_waiting_for_the_spare_operators() {
     let fixture = Fixture::new(0);
     fixture.set_round_trips([10, 20, 35, 60, 60]);

@@ -121,7 +121,8 @@ fn client_takes_no_reply_for_another_request() {
             }
         }
     });
-    fixture.measure_login(&fixture.client);
+    // With this timeout the connections precede the first retry.
+    fixture.measure_login(&fixture.configure_client(|config| config.timeout = 2 * SECOND));
     assert!(capture.list_transmissions().iter().all(|it| get_counter(it) < 2));
 }
 

@@ -124,7 +124,7 @@ fn login_connects_to_the_operators_whose_udp_alone_is_blocked_if_it_needs_them()
             false => network.transmit_packet(transmission),
         }
     });
-    assert!(fixture.measure_login(&fixture.client) < 700 * MILLISECOND);
+    assert!(fixture.measure_login(&fixture.client) < TIMEOUT / 3 + 100 * MILLISECOND);
 }
 
 #[test]

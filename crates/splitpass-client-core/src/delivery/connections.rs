@@ -1,0 +1,75 @@
+//! Which silent operator gets a connection while datagrams or the relay work for the others.
+//!
+//! A connection costs a node far more than a datagram, and a silent node is usually a slow one. So a
+//! phase connects late, and only to as many operators as it needs.
+
+use std::time::Duration;
+
+use splitpass_protocol::subsets::select_by_rank;
+use splitpass_protocol::{OPERATOR_COUNT, THRESHOLD};
+
+use super::{Delivery, Mode, Scheduler};
+use crate::Carrier;
+
+/// Why a blocked caller needs the operators that are silent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ConnectionPolicy {
+    /// It lacks a quorum. After a third of the timeout, it connects to as many as that lacks.
+    #[default]
+    Quorum,
+    /// It has a quorum, and connects to all of them at this time.
+    From(Duration),
+}
+
+impl ConnectionPolicy {
+    /// For replies that no result depends on.
+    pub const NEVER: Self = Self::From(Duration::MAX);
+}
+
+impl Scheduler {
+    /// Returns when to add the next connection, and the offset of its operator.
+    pub(super) fn select_connection(&self) -> Option<(Duration, usize)> {
+        if self.conditions.mode != Mode::Blocked {
+            return None;
+        }
+        let offsets = (0..OPERATOR_COUNT)
+            .map(|it| (it + usize::from(self.conditions.jitter)) % OPERATOR_COUNT);
+        let mut candidates = offsets.filter_map(|offset| {
+            Some((self.deliveries[offset].get_connection_demand(&self.conditions)?, offset))
+        });
+        if let ConnectionPolicy::From(time) = self.conditions.connection_policy {
+            return candidates.next().map(|(_, offset)| (time, offset));
+        }
+        // A hint by datagram shows that the route works. Whoever can replace a node's datagrams with
+        // hints can reset its connections too.
+        let is_shed = |it: &Delivery| it.silence.is_shed[Carrier::Datagram as usize];
+        if self.list_operators(is_shed).count() >= THRESHOLD {
+            return None;
+        }
+        let (silent_since, offset) =
+            candidates.filter(|it| !is_shed(&self.deliveries[it.1])).min_by_key(|it| it.0)?;
+        let time = silent_since + self.conditions.timeout / 3;
+        Some((time.max(self.get_free_slot_time(silent_since)), offset))
+    }
+
+    /// Returns from when on fewer connections are promising than the quorum lacks, for an operator
+    /// that has been silent since `silent_since`.
+    fn get_free_slot_time(&self, silent_since: Duration) -> Duration {
+        let timeout = self.conditions.timeout;
+        let responsive = self.list_operators(|it| {
+            it.reply_carrier.is_some()
+                && (it.pending).is_none_or(|it| it.silent_since > silent_since + timeout / 6)
+        });
+        // A flooded node sends hints for only a part of what it sheds, so one connection tests that.
+        let (slot_count, silence) =
+            match self.conditions.is_congested && !self.conditions.has_connected {
+                true => (1, timeout / 5),
+                false => (THRESHOLD.saturating_sub(responsive.count()).max(1), timeout / 10),
+            };
+        let end_times = self.deliveries.each_ref().map(|delivery| {
+            let time = delivery.connection_time.filter(|_| !delivery.silence.has_connection_failed);
+            time.map_or(Duration::ZERO, |time| time + silence)
+        });
+        select_by_rank(&end_times, OPERATOR_COUNT - slot_count).unwrap_or_default()
+    }
+}

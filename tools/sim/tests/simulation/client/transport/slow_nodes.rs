@@ -1,0 +1,226 @@
+//! Slow and paused nodes get no connections and few copies, and blocked UDP still fails no login.
+
+use itertools::{Itertools as _, iproduct};
+use splitpass_sim::malicious::{Behavior, Coalition};
+
+use super::*;
+use crate::client::login::outages::OUTAGE_DURATION;
+
+const ROUND_TRIPS_MS: [u32; 5] = [10, 20, 35, 50, 100];
+/// Two datagrams to each operator.
+const HEALTHY_PACKET_COUNT: usize = 10;
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Paused,
+    /// Each reply takes this many milliseconds longer.
+    Slow(u32),
+    Shedding,
+    BlockedUdp,
+}
+
+/// Gives each operator in `faults` its fault, and captures the packets.
+fn inject_faults(fixture: &Fixture, faults: &[(u8, Fault)]) -> Capture {
+    let (faults, scheduler) = (faults.to_vec(), Arc::clone(&fixture.scheduler));
+    fixture.intercept_packets(move |network, it| {
+        let fault = faults.iter().find(|fault| fault.0 == it.destination.operator.get());
+        match (fault.map(|it| it.1), it.carrier) {
+            (Some(Fault::Paused), _) | (Some(Fault::BlockedUdp), Carrier::Datagram) => {
+                drop_packet()
+            }
+            (Some(Fault::Shedding), _) => answer_with_hint(&it, Hint::Overloaded),
+            (Some(Fault::Slow(delay_ms)), _) => {
+                let (delay, network) =
+                    (scheduler.sleep(delay_ms * MILLISECOND), Arc::clone(network));
+                delay.then(move |()| network.transmit_packet(it)).boxed()
+            }
+            _ => network.transmit_packet(it),
+        }
+    })
+}
+
+/// Returns the time of each HTTPS request since the first packet, in milliseconds.
+fn list_connection_times(capture: &Capture) -> Vec<u128> {
+    let packets = capture.0.lock();
+    let connections = packets.iter().filter(|it| it.1.carrier == Carrier::Https);
+    connections.map(|it| (it.0 - packets[0].0).as_millis()).collect()
+}
+
+#[test]
+fn login_beside_two_slow_operators_opens_no_connection_and_sends_at_most_15_packets() {
+    let faults =
+        [Fault::Paused, Fault::Shedding, Fault::Slow(150), Fault::Slow(700), Fault::Slow(2500)];
+    let fixture = Fixture::new(0);
+    fixture.set_round_trips(ROUND_TRIPS_MS);
+    for (first, second, operators, stretch_ms) in
+        iproduct!(faults, faults, [[1, 2], [2, 5], [4, 5]], [0, 300, 1200, 4000])
+    {
+        let client = fixture.create_slow_client(Udp::Open, None, stretch_ms * MILLISECOND);
+        // The first login has no memory of the routes.
+        for index in 0..2 {
+            let capture = inject_faults(&fixture, &[(operators[0], first), (operators[1], second)]);
+            fixture.measure_login(&client);
+            let counts =
+                [Carrier::Datagram, Carrier::Https].map(|it| capture.list_receivers(it).len());
+            assert!(
+                2 * counts[0] <= 3 * HEALTHY_PACKET_COUNT && counts[1] == 0,
+                "{first:?} and {second:?} at {operators:?}, {stretch_ms} ms, login {index}: {counts:?}"
+            );
+            fixture.advance_time(20 * SECOND);
+        }
+    }
+}
+
+#[test]
+fn third_slow_operator_gets_no_connection_within_a_third_of_the_timeout() {
+    let fixture = Fixture::new(1);
+    let capture =
+        inject_faults(&fixture, &[(1, Fault::Paused), (2, Fault::Paused), (3, Fault::Slow(1500))]);
+    fixture.measure_login(&fixture.create_routed_client(Udp::Open, None));
+    assert_eq!(capture.list_receivers(Carrier::Https), [0; 0]);
+}
+
+#[test]
+fn login_without_a_quorum_connects_to_as_many_as_it_lacks_and_adds_one_for_each_silent_connection()
+{
+    let cases: [(u8, &[u128]); 3] = [
+        (3, &[3333, 4333, 5333]),
+        (4, &[3333, 3333, 4333, 4333]),
+        (5, &[3333, 3333, 3333, 4333, 4333]),
+    ];
+    for (paused_count, expected_times) in cases {
+        let fixture = Fixture::new(2);
+        let faults = (1..=paused_count).map(|it| (it, Fault::Paused)).collect_vec();
+        let capture = inject_faults(&fixture, &faults);
+        fixture.log_in(PASSWORD).0.unwrap_err();
+        assert_eq!(list_connection_times(&capture), expected_times);
+    }
+}
+
+#[test]
+fn node_that_sheds_datagrams_gets_no_connection() {
+    let fixture = Fixture::new(3);
+    let faults = [(1, Fault::Paused), (4, Fault::Shedding), (5, Fault::Shedding)];
+    let capture = inject_faults(&fixture, &faults);
+    let client = fixture.create_routed_client(Udp::Open, None);
+    fixture.log_in_with(&client, PASSWORD, None).0.unwrap_err();
+    assert_eq!(capture.list_receivers(Carrier::Https), [1]);
+}
+
+#[test]
+fn correct_password_logs_in_wherever_udp_is_blocked_and_the_client_remembers_the_carriers() {
+    let fixture = Fixture::new(4);
+    let operators = || (1..=5).collect_vec();
+    for (blocked, paused, has_history) in
+        iproduct!(operators().into_iter().powerset(), [&[][..], &[1], &[2, 5]], [false, true])
+    {
+        let client = fixture.create_routed_client(Udp::Open, None);
+        if has_history {
+            fixture.capture_packets();
+            fixture.measure_login(&client);
+        }
+        let faults = paused.iter().map(|it| (*it, Fault::Paused));
+        inject_faults(
+            &fixture,
+            &faults.chain(blocked.iter().map(|it| (*it, Fault::BlockedUdp))).collect_vec(),
+        );
+        let durations = [(); 2].map(|()| fixture.measure_login(&client));
+        assert!(
+            durations[0] < 6 * SECOND && durations[1] < 3 * ROUND_TRIP,
+            "blocked {blocked:?}, paused {paused:?}, has_history {has_history}: {durations:?}"
+        );
+    }
+}
+
+#[test]
+fn two_liars_do_not_reject_the_password_where_udp_to_honest_operators_is_blocked_or_shed() {
+    for (blocked, is_shed) in iproduct!([&[5][..], &[4, 5]], [false, true]) {
+        let fixture = Fixture::new(5);
+        Coalition::new(&fixture, &OperatorIndex::ALL[..2], Behavior::ForeignEnvelope).install();
+        fixture.intercept_packets(move |network, it| {
+            match it.carrier == Carrier::Datagram
+                && blocked.contains(&it.destination.operator.get())
+            {
+                true if is_shed => answer_with_hint(&it, Hint::Overloaded),
+                true => drop_packet(),
+                false => network.transmit_packet(it),
+            }
+        });
+        fixture.measure_login(&fixture.client);
+    }
+}
+
+#[test]
+fn wrong_password_is_reported_within_600_ms_and_without_a_connection_in_an_outage() {
+    for (operator, has_relay) in iproduct!(1..=5, [false, true]) {
+        let fixture = Fixture::new(6);
+        fixture.set_round_trips([8, 30, 60, 80, 110]);
+        fixture.pause(get_name(operator));
+        fixture.advance_time(OUTAGE_DURATION);
+        let relay = has_relay.then(|| fixture.network.add_relay(RelayBehavior::Honest));
+        let transport = has_relay.then_some(Carrier::Relay);
+        let client = fixture.configure_client(|it| (it.relay, it.transport) = (relay, transport));
+        let capture = fixture.capture_packets();
+        let (result, duration) =
+            fixture.log_in_with(&client.with_empty_route_cache(), "wrong", None);
+        assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);
+        assert!(duration < 600 * MILLISECOND, "operator {operator}, {has_relay}: {duration:?}");
+        assert_eq!(capture.list_receivers(Carrier::Https), [0; 0]);
+    }
+}
+
+#[test]
+fn wrong_password_opens_no_connection_if_the_outage_is_reported_while_it_waits() {
+    let fixture = Fixture::new(7);
+    fixture.pause(get_name(1));
+    fixture.advance_time(OUTAGE_DURATION - 5 * SECOND);
+    let capture = fixture.capture_packets();
+    let (result, duration) = fixture.log_in("wrong");
+    assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);
+    assert!((SECOND..6 * SECOND).contains(&duration), "{duration:?}");
+    assert_eq!(capture.list_receivers(Carrier::Https), [0; 0]);
+}
+
+/// Its peers miss the fifth operator, but it answers the client within three round trips, or sheds.
+#[test]
+fn two_liars_do_not_reject_the_password_beside_a_partitioned_operator_that_sends_anything() {
+    for is_shed in [false, true] {
+        let fixture = Fixture::new(8);
+        Coalition::new(&fixture, &OperatorIndex::ALL[..2], Behavior::ForeignEnvelope).install();
+        fixture.partition(&[get_name(5)]);
+        fixture.advance_time(OUTAGE_DURATION);
+        fixture.set_round_trips([150, 150, 150, 150, if is_shed { 150 } else { 430 }]);
+        fixture.intercept_packets(move |network, it| {
+            match is_shed && it.destination == get_name(5) && get_counter(&it) == 0 {
+                true => answer_with_hint(&it, Hint::Overloaded),
+                false => network.transmit_packet(it),
+            }
+        });
+        fixture.measure_login(&fixture.create_routed_client(Udp::Open, None));
+    }
+}
+
+#[test]
+fn search_beside_silent_owners_opens_no_connection_to_their_siblings() {
+    for transport in [None, Some(Carrier::Datagram)] {
+        let config = SimulationConfig { node_counts: [4; 5], ..Default::default() };
+        let fixture = Fixture::with_config(9, config);
+        let cluster = fixture.get_cluster();
+        let partition = cluster.get_partition(&fixture.get_account());
+        let owners = OperatorIndex::ALL[..3]
+            .iter()
+            .map(|&operator| NodeName { operator, id: cluster.get_owner(operator, partition).id })
+            .collect_vec();
+        owners.iter().for_each(|owner| fixture.pause(*owner));
+        let capture = fixture.capture_packets();
+        let client = fixture.configure_client(|config| config.transport = transport);
+        fixture.log_in_with(&client, PASSWORD, None).0.unwrap_err();
+        let transmissions = capture.list_transmissions().into_iter();
+        let probes = transmissions
+            .filter(|it| it.destination.operator.get() <= 3 && !owners.contains(&it.destination))
+            .map(|it| it.carrier)
+            .collect_vec();
+        assert!((3..=6).contains(&probes.len()), "{probes:?}");
+        assert!(probes.iter().all(|it| *it == Carrier::Datagram), "{probes:?}");
+    }
+}
