@@ -7,7 +7,4 @@
 - **Cost:** None.
 - **Test:** `sdk/test/example-page.test.js`, "a login that returns a code shows it although the back end fails". It failed before the fix. No test has this failure on the guide's page.
 - **Rerun:** In Chromium, the script now sees the code after the failed login.
-- **Left:** A page that closes during that last login still loses the code. The login service's page also drops it after a failed request, but the service
-  knows that the code is unconfirmed, and offers a new one at each login.
-  `known_issue_unconfirmed_code_outlasts_a_late_login_whose_result_is_discarded` is the expected failure. Keeping the backup until a confirmation would show the code at every
-  login of an application that never confirms it. No fix was tried.
+- **Left:** A page that closed during that last login still lost the code, until [the time limit was removed](bug-guide-01-late-login-loses-the-code.md).

@@ -20,8 +20,9 @@ Only the last one was built. The others were rejected on paper, so there are no 
 ## Details
 
 - A marker per request keeps a registration of someone else's username from costing that account a guess.
-- Removing the backup when the call returns would lose the code of a page that closes a moment later. Keeping it for good
-  would let a thief with the password and the device take the code. So it ends at confirmation, or at a login after ten minutes.
+- Removing the backup when the call returns would lose the code of a page that closes a moment later. Keeping it
+  lets a thief with the password and the device take the code. It first ended at confirmation, or at a login after ten minutes.
+  That limit [lost codes](bug-guide-01-late-login-loses-the-code.md), so now only the confirmation ends it.
 - Browsers keep it in IndexedDB with strict durability. `localStorage` does not report when an item is on disk.
 - Each login reads two storage items. That cost has not been measured.
 - A change or a refresh on the same device has both export keys once it is authorized. It copies the backup before it sends the

@@ -150,7 +150,7 @@ export abstract class BaseClient {
 
   /**
    * Removes the device's backup of `recoveryCode`. Call it when the user has saved that code. Until
-   * then, `login` returns the code too; the first login after ten minutes does so for the last time.
+   * then, `login` returns the code too.
    *
    * Without `recoveryCode`, it removes the code that was returned last, even in another tab.
    */

@@ -77,7 +77,7 @@ test("the confirmation of a used code keeps the backup of its successor", async 
   assert.equal((await client.login("ursula", PASSWORD)).recoveryCode, undefined);
 });
 
-test("an aborted login does not end the retention of a code", async (context) => {
+test("an old code outlasts an aborted login and a completed one", async (context) => {
   let controller;
   const device = await createClient({ onReply: () => controller?.abort() });
   const { recoveryCode } = await device.register("vera", PASSWORD);
@@ -89,7 +89,9 @@ test("an aborted login does not end the retention of a code", async (context) =>
   });
   // An aborted operation continues for at most 2 s.
   await sleep(2100);
-  assert.equal((await device.login("vera", PASSWORD)).recoveryCode, recoveryCode);
+  for (let index = 0; index < 2; index++) {
+    assert.equal((await device.login("vera", PASSWORD)).recoveryCode, recoveryCode);
+  }
 });
 
 test("an aborted login starts no refresh", async (context) => {

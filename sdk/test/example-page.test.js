@@ -410,6 +410,69 @@ test("no tab shows a code after its confirmation", async () => {
   assert.equal(await getCode(first), "");
 });
 
+test("an old unconfirmed code outlasts a password change and a closed tab", async () => {
+  const page = await openPage(browser, `${demo.url}/#sign-up`);
+  await page.evaluate(() => {
+    const getTime = Date.now;
+    Date.now = () => getTime() - 660_000;
+  });
+  await submitForm(page, "Sign up", { Username: "olden", Password: PASSWORD });
+  const code = await getCode(page);
+  await submitForm(page, "Log out");
+  await page.reload();
+  assert.equal(await logIn(page, "olden", PASSWORD), LOGGED_IN);
+  await page.locator("summary").click();
+  const fields = { "Current password": PASSWORD, "New password": NEW_PASSWORD };
+  assert.match(await submitForm(page, "Change password", fields), /^Your password is changed/);
+  assert.equal(await getCode(page), code);
+
+  const tab = await openTab(page);
+  await page.close();
+  const hint = tab.getByText("You have not saved your recovery code");
+  await hint.waitFor();
+  await submitForm(tab, "Log out");
+  assert.ok(await hint.isHidden());
+  assert.equal(await logIn(tab, "olden", NEW_PASSWORD), LOGGED_IN);
+  assert.equal(await getCode(tab), code);
+  await submitForm(tab, "I have saved it");
+  assert.ok(await hint.isHidden());
+});
+
+test("an error is within a low window", async () => {
+  const page = await signUp("lowell", { viewport: { width: 1280, height: 650 } });
+  await page.locator("summary").click();
+  const fields = { "Current password": NEW_PASSWORD, "New password": NEW_PASSWORD };
+  assert.equal(await submitForm(page, "Change password", fields), INCORRECT);
+  const { y, height } = await page.locator("#error").boundingBox();
+  assert.ok(y >= 0 && y + height <= 651, `the error is at ${y} to ${y + height} px`);
+});
+
+test("a back end that hangs gives a progress text and then an error", async () => {
+  const [loading, submitting] = [await signUp("hank"), await openPage(browser, demo.url)];
+  await loading.route("**/api/session", () => {});
+  await loading.reload({ waitUntil: "commit" });
+  await loading.getByText("Checking your session…").waitFor();
+  await submitting.route("**/api/challenge", () => {});
+  const submission = logIn(submitting, "hank", PASSWORD);
+  await submitting.getByText("Working…").waitFor();
+  assert.match(await submission, /did not answer in time/);
+  await loading.getByText("did not answer in time").waitFor();
+  await loading.getByRole("button", { name: "Try again" }).waitFor();
+  for (const page of [loading, submitting]) {
+    assert.equal(await page.locator("#progress").textContent(), "");
+  }
+});
+
+test("a session that has ended elsewhere gives one notice", async () => {
+  const page = await signUp("enid");
+  await resetPassword(await openPage(browser, demo.url), "enid", await getCode(page));
+  for (const expected of [/the session has ended/, /^$/]) {
+    await page.reload();
+    await page.getByRole("heading", { name: "Log in" }).waitFor();
+    assert.match(await page.locator("#error").textContent(), expected);
+  }
+});
+
 test("text that is typed during a save stays", async () => {
   const page = await signUp("abel");
   const [note, { held }] = [page.locator("#note"), await holdResponse(page, "**/api/note")];

@@ -30,7 +30,7 @@ const env = {
   npm_config_audit: "false",
 };
 const servers = [];
-let browser, basePort, pageUrl;
+let browser, basePort, pageUrl, relayUrl;
 
 /** Runs the lines of a code block. With a `pattern`, the last line is a server that prints it. */
 async function runShell(block, pattern) {
@@ -89,6 +89,7 @@ before(async () => {
 
   await installLockedVersions(install);
   await runShell(startCluster, /nodes are ready/);
+  relayUrl = readFileSync(join(cwd, "cluster/relay.url"), "utf8");
   for (const [, name, text] of blocks) if (name) writeFileSync(join(cwd, name), text);
   pageUrl = await runShell(startApplication, /http:\S+\n/);
   browser = await launchBrowser();
@@ -159,12 +160,44 @@ test("both submissions of a double click on Sign up show the account's code", as
   await expectWorkingCode(page, "double");
 });
 
+test("the guide's page uses the relay address that `splitpass dev` prints", () => {
+  assert.ok(readFileSync(join(cwd, "main.js"), "utf8").includes(`relay: "${relayUrl}"`));
+});
+
+test("an old unconfirmed code outlasts a double click on Log in", async () => {
+  const page = await openForm("late");
+  // Operators correct a client's clock, so the backup is made 11 minutes old by a slow clock.
+  await page.evaluate(() => {
+    const getTime = Date.now;
+    Date.now = () => getTime() - 660_000;
+  });
+  await page.getByRole("button", { name: "Sign up" }).click();
+  const code = await page.locator("code:not(:empty)").textContent();
+  for (const method of ["dblclick", "click"]) {
+    await page.reload();
+    await page.getByLabel("Username").fill("late");
+    await page.getByLabel("Password").fill(PASSWORD);
+    await page.getByRole("button", { name: "Log in" })[method]();
+    await page.getByText("Logged in as").waitFor();
+    assert.equal(await page.locator("code:not(:empty)").textContent(), code);
+  }
+});
+
+test("the guide's page shows progress and then an error if its back end hangs", async () => {
+  const page = await openForm("waiting");
+  await page.route("**/challenge", () => {});
+  await page.getByRole("button", { name: "Log in" }).click();
+  await page.getByText("Working…").waitFor();
+  assert.match(await page.locator("p:not(:empty)").textContent(), /timed out/);
+  assert.equal(await page.locator("output").textContent(), "");
+});
+
 test("after a network cut during Sign up, a reloaded page gets the account's code", async () => {
   const page = await openForm("offline");
   // Requests are sealed, but only a write is this large.
   const minWriteBytes = 5000;
   const committed = new Promise((resolve) => {
-    void page.route(`http://localhost:${basePort + 20}/**`, async (route) => {
+    void page.route(`${relayUrl}/**`, async (route) => {
       if (route.request().postDataBuffer().length < minWriteBytes) return route.continue();
       // The write commits, but the page gets no reply.
       resolve(await route.fetch().catch(() => undefined));

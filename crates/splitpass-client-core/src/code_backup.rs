@@ -12,8 +12,6 @@
 //! | `REQUEST_DIGEST.sent` | The device has sent this request, so a refusal may be due to that write. |
 //! | `ACCOUNT_ID.returned` | The [`Returned`] code |
 
-use std::time::Duration;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::{join, join3};
 use parking_lot::Mutex;
@@ -25,9 +23,6 @@ use super::inheritance::recover_previous_export_key;
 use super::items::{Items, log_failure};
 use super::login::Proof;
 use super::{Client, ClientError, InputError, PlatformRng, RecoveryCode, StorageError, Username};
-
-/// A login this long after a code was first returned removes its backup, even if it is unconfirmed.
-const RETENTION: Duration = Duration::from_secs(600);
 
 /// One account's backups.
 #[derive(Clone)]
@@ -98,7 +93,6 @@ impl Client {
     /// Removes the device's backup of `code`, and of no other. Call it when the user has saved `code`.
     ///
     /// Until then, a login on this device and a repetition of the request return the code again.
-    /// The first login after ten minutes does so for the last time.
     pub async fn confirm_saved_code(
         &self,
         username: &str,
@@ -174,7 +168,7 @@ impl CodeBackup {
         Ok(())
     }
 
-    /// Starts the retention period of the code, whose write has committed.
+    /// Records that the application receives the code, whose write has committed.
     pub async fn mark_returned(&self) {
         let saved_id = *self.saved_id.lock();
         if let Some(backup_id) = saved_id {
@@ -282,22 +276,13 @@ impl Backups {
         Some(backups)
     }
 
-    /// Returns the unconfirmed code of the credential in `proof`. The login must return it
-    /// without a further wait, because it may be the last one to do so.
+    /// Returns the unconfirmed code of the credential in `proof`, for the login to return.
     pub async fn take_unconfirmed_code(self, proof: &Proof) -> Option<RecoveryCode> {
         let (backup_id, saved) = log_failure(self.find_backup(proof).await)??;
-        let (client, code_id) = (self.client.clone(), derive_code_id(&saved.code));
-        if !client.get_platform().admit_result() {
+        if !self.client.get_platform().admit_result() {
             return None;
         }
         self.mark_returned(backup_id, &saved).await;
-        let now = client.get_platform().get_wall_time();
-        if let Some(Returned { time, .. }) = self.returned.filter(|it| it.code_id == code_id)
-            && now.abs_diff(time) >= RETENTION
-        {
-            // A caller that drops the login while it waits for the storage would lose the code.
-            client.spawn(async move { self.remove_code(&code_id).await });
-        }
         Some(saved.code)
     }
 
@@ -389,7 +374,7 @@ impl Backups {
         })
     }
 
-    /// Starts the retention period of the account's code, and removes the code that it replaced.
+    /// Records that the application receives the account's code, and removes the code that it replaced.
     async fn mark_returned(&self, backup_id: Digest, saved: &SavedCode) {
         // Earlier releases kept no list, and two concurrent transfers can lose an entry.
         log_failure(self.add_copy(backup_id, saved).await);

@@ -1,7 +1,7 @@
 // Requests to the application's back end, and the session key that authenticates some of them.
 
-/** A logout waits for a login that is being presented. The back end's own timeout is 10 s. */
-const LOGIN_TIMEOUT_MS = 15_000;
+/** The back end itself waits up to 10 s for the operators. */
+const TIMEOUT_MS = 15_000;
 
 /** A failure whose message is meant for the user. `status` is absent if no response arrived. */
 export class ApiError extends Error {
@@ -16,10 +16,15 @@ export async function callApi(method, path, { json, ...init } = {}) {
     headers: { "content-type": "application/json" },
     body: JSON.stringify(json),
   };
-  const response = await fetch(path, { method, ...content, ...init }).catch(() => {
+  const signal = AbortSignal.timeout(TIMEOUT_MS);
+  const throwNetworkError = () => {
+    if (signal.aborted) throw new ApiError("the application did not answer in time. Try again");
     throw new ApiError("the application cannot be reached. Check your connection");
-  });
-  if (response.ok) return response.json();
+  };
+  const response = await fetch(path, { method, signal, ...content, ...init }).catch(
+    throwNetworkError,
+  );
+  if (response.ok) return response.json().catch(throwNetworkError);
   const { message } = await response.json().catch(() => ({}));
   throw new ApiError(
     message || `the application returned status ${response.status}`,
@@ -39,8 +44,7 @@ export async function getLogoutCount() {
 export function startSession(json, sessionKey, logoutCount) {
   return navigator.locks.request("session", async () => {
     if ((await getLogoutCount()) !== logoutCount) return null;
-    const signal = AbortSignal.timeout(LOGIN_TIMEOUT_MS);
-    const session = await callApi("POST", "/api/login", { json, signal });
+    const session = await callApi("POST", "/api/login", { json });
     // The key outlasts a reload, in a form that scripts can use but not read.
     const algorithm = { name: "HMAC", hash: "SHA-256" };
     const key = await crypto.subtle.importKey("raw", sessionKey, algorithm, false, ["sign"]);

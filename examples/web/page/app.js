@@ -38,6 +38,7 @@ async function loadClient() {
 }
 
 async function loadSession() {
+  const wasLoggedIn = localStorage.getItem("logged-in") !== null;
   try {
     await loadClient();
     const unsaved = JSON.parse(sessionStorage.getItem("unsaved-code"));
@@ -48,7 +49,8 @@ async function loadSession() {
     }
   } catch (error) {
     if (!(error instanceof OutdatedResult)) showAccount(error.status === 401 ? null : undefined);
-    throw error;
+    // The cookie of an ended session stays, and the user needs the notice only once.
+    if (error.status !== 401 || wasLoggedIn) throw error;
   }
 }
 
@@ -64,7 +66,7 @@ async function logIn(fields, password, options) {
     ...options,
   });
   const { token, proof, sessionKey, operators, recoveryCode } = login;
-  // No later login may return the code, so `submitForm` shows it if the back end fails.
+  // `submitForm` shows the code if the back end fails.
   fields.unconfirmedCode = recoveryCode;
   const session = await startSession({ username, token, proof }, sessionKey, logoutCount);
   if (!session) return false;
@@ -148,6 +150,7 @@ const actions = {
   async "recovery-form"({ username }) {
     const savedCode = getElement("recovery-code").textContent;
     await client.confirmRecoveryCode(username, savedCode);
+    localStorage.removeItem("login-with-unsaved-code");
     hideSavedCode(savedCode);
     tabs.postMessage({ savedCode });
     return "This browser no longer holds that recovery code.";
@@ -188,6 +191,7 @@ async function submitForm(form) {
   busyForm = form;
   form.ariaBusy = "true";
   showMessages({});
+  showProgress("Working…");
   notifySidePanel("start");
   const fields = Object.fromEntries(new FormData(form));
   // Without a session, the next form may come from another user.
@@ -208,12 +212,13 @@ async function submitForm(form) {
     let message = describeError(error, form);
     if (fields.unconfirmedCode && (await getLogoutCount()) === fields.logoutCount && !account) {
       if (getElement("recovery").hidden) showRecoveryCode(fields.username, fields.unconfirmedCode);
-      message += " Save the recovery code first, because it may not be shown again.";
+      message += " Save the recovery code first.";
     }
     showMessages({ error: message });
   } finally {
     if (busyForm === form) busyForm = undefined;
     form.ariaBusy = null;
+    if (!busyForm) showProgress("");
   }
 }
 
@@ -222,6 +227,8 @@ function showAccount(session) {
   const hasUnsavedNote =
     session && session.subject === account?.subject && getElement("note").value !== account.note;
   account = session;
+  if (session) localStorage.setItem("logged-in", "");
+  if (session === null) localStorage.removeItem("logged-in");
   if (!isSameLogin) showRecoveryCode();
   getElement("log-in-recovery").hidden = true;
   const secretInputs = document.querySelectorAll("[type=password], [name=recoveryCode]");
@@ -251,9 +258,17 @@ function showRecoveryCode(username = "", recoveryCode = "") {
   if (account && recoveryCode) {
     const { loginId } = account;
     sessionStorage.setItem("unsaved-code", JSON.stringify({ loginId, recoveryCode }));
+    localStorage.setItem("login-with-unsaved-code", loginId);
   } else if (account !== undefined) {
     sessionStorage.removeItem("unsaved-code");
   }
+  showRecoveryHint();
+}
+
+/** Another tab gets the code only by a login, because `localStorage` would keep it for the next user. */
+function showRecoveryHint() {
+  const isUnsaved = account && localStorage.getItem("login-with-unsaved-code") === account.loginId;
+  getElement("recovery-hint").hidden = !isUnsaved || !getElement("recovery").hidden;
 }
 
 function hideSavedCode(savedCode) {
@@ -261,11 +276,17 @@ function hideSavedCode(savedCode) {
   if (sessionStorage.getItem("unsaved-code")?.includes(savedCode)) {
     sessionStorage.removeItem("unsaved-code");
   }
+  showRecoveryHint();
+}
+
+function showProgress(text) {
+  getElement("progress").textContent = text;
 }
 
 function showMessages({ status = "", error = "" }) {
   getElement("status").textContent = status;
   getElement("error").textContent = error;
+  if (error || status) getElement(error ? "error" : "status").scrollIntoView({ block: "nearest" });
 }
 
 function showLoadError(error) {
@@ -302,6 +323,7 @@ tabs.onmessage = async ({ data: { subject, savedCode } }) => {
   }
   if (subject) await loadSession().catch(showLoadError);
 };
+addEventListener("storage", showRecoveryHint);
 // A page in the back-forward cache gets no message.
 addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
 addEventListener("hashchange", () => {
@@ -309,4 +331,6 @@ addEventListener("hashchange", () => {
   showSection();
 });
 
+showProgress("Checking your session…");
 await loadSession().catch(showLoadError);
+if (!busyForm) showProgress("");

@@ -94,8 +94,8 @@ fn login_long_after_an_unknown_outcome_returns_the_code() {
 }
 
 #[test]
-fn backup_is_encrypted_and_ends_with_confirmation_or_retention() {
-    for is_confirmed in [true, false] {
+fn backup_is_encrypted_and_ends_only_with_confirmation() {
+    for delay in [SECOND, SECOND * 600, SECOND * 7200] {
         let fixture = Fixture::new(3);
         let (client, storage) = create_device(&fixture);
         let code = fixture.block_on(write(&client, "bob", None, PASSWORD)).unwrap().recovery_code;
@@ -104,13 +104,12 @@ fn backup_is_encrypted_and_ends_with_confirmation_or_retention() {
             assert!(!String::from_utf8_lossy(value).contains(&text[..4]));
         }
         assert_eq!(get_code_at_login(&fixture, &client), code);
-        if is_confirmed {
-            fixture.block_on(client.confirm_recovery_code("bob")).unwrap();
-        } else {
-            fixture.advance_time(SECOND * 600);
-            assert_eq!(get_code_at_login(&fixture, &client), code);
+        fixture.advance_time(delay);
+        for _ in 0..2 {
+            assert_eq!(get_code_at_login(&fixture, &client), code, "after {delay:?}");
             fixture.block_on(client.wait_until_idle());
         }
+        fixture.block_on(client.confirm_recovery_code("bob")).unwrap();
         assert!(has_only_device_keys(&storage));
         assert_eq!(get_code_at_login(&fixture, &client), None);
     }
@@ -434,8 +433,7 @@ fn confirmation_of_a_used_code_keeps_the_backup_of_its_successor() {
 
 /// The page closes before it has shown the code of the write, and again after the next login.
 #[test]
-#[should_panic(expected = "the backup ends with a login whose code nobody has seen")]
-fn known_issue_unconfirmed_code_outlasts_a_late_login_whose_result_is_discarded() {
+fn unconfirmed_code_outlasts_a_late_login_whose_result_is_discarded() {
     let is_code_kept = |delay: Duration| {
         let fixture = Fixture::new(18);
         let (client, _) = create_device(&fixture);
