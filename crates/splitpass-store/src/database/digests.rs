@@ -25,10 +25,18 @@ const FILE_NAME: &str = "digests";
 const ENTRY_BYTES: usize = 32;
 /// The header replaces the entries of LMDB's two meta pages.
 const HEADER_BYTES: usize = 2 * ENTRY_BYTES;
+const MAX_WRITE_BYTES: usize = 64 << 10;
 
 type Result<T> = std::result::Result<T, DatabaseError>;
 
 pub(crate) struct DigestFile(File);
+
+/// Writes the entries of consecutive pages with one system call.
+struct EntryWriter<'a> {
+    file: &'a File,
+    first_number: u64,
+    bytes: Vec<u8>,
+}
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct Header {
@@ -132,7 +140,7 @@ impl DigestFile {
         }
         self.0.sync_data()?;
         let header = Header { meta_digest: pages.meta_digest, state: read_state_table(&pages)?.0 };
-        self.write_slot::<HEADER_BYTES>(0, &header)?;
+        self.0.write_all_at(&encode_slot::<HEADER_BYTES>(0, &header)?, 0)?;
         Ok(self.0.sync_data()?)
     }
 
@@ -149,6 +157,7 @@ impl DigestFile {
             Some(tree.root).filter(|root| *root != NO_PAGE && usize::from(tree.depth) == depth)
         };
         let (mut old_children, mut new_children) = (BTreeSet::new(), BTreeSet::new());
+        let mut writer = EntryWriter { file: &self.0, first_number: 0, bytes: Vec::new() };
         for depth in (1..=MAX_DEPTH).rev() {
             let mut old_numbers = std::mem::take(&mut old_children);
             let mut new_numbers = std::mem::take(&mut new_children);
@@ -163,28 +172,41 @@ impl DigestFile {
                     Ok(())
                 }))?;
                 if let Some(Entry { digest, kind: PageKind::Leaf(_) }) = self.read_entry(number)? {
-                    self.write_entry(number, digest, PageKind::OtherRows)?;
+                    writer.write_entry(number, digest, PageKind::OtherRows)?;
                 }
             }
             for &number in new_numbers.difference(&old_numbers) {
                 ignore_corruption(pages.visit_page(number, |is_leaf, nodes| {
                     let digest = PageDigest::compute(nodes.iter().map(|node| node.bytes));
                     if is_leaf {
-                        self.write_entry(number, digest, leaf_kind)?;
-                        self.record_overflow_pages(pages, nodes, &old_children, leaf_kind)
+                        writer.write_entry(number, digest, leaf_kind)?;
+                        writer.record_overflow_pages(pages, nodes, &old_children, leaf_kind)
                     } else {
                         new_children.extend(nodes.iter().map(Node::get_child));
-                        Ok(self.write_entry(number, digest, PageKind::Index)?)
+                        Ok(writer.write_entry(number, digest, PageKind::Index)?)
                     }
                 }))?;
             }
         }
-        Ok(())
+        Ok(writer.flush_entries()?)
     }
 
+    fn read_slot<const N: usize, T: BorshDeserialize>(&self, number: u64) -> io::Result<Option<T>> {
+        let mut bytes = [0; N];
+        match self.0.read_exact_at(&mut bytes, number.saturating_mul(ENTRY_BYTES as u64)) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(None),
+            result => result?,
+        }
+        let (checksum, mut fields) = bytes.split_at(4);
+        let is_valid = checksum == compute_checksum(number, fields);
+        Ok(T::deserialize(&mut fields).ok().filter(|_| is_valid))
+    }
+}
+
+impl EntryWriter<'_> {
     /// Writes an entry for each value of `leaf` that is on overflow pages other than `old_numbers`.
     fn record_overflow_pages(
-        &self,
+        &mut self,
         pages: &PageFile,
         leaf: &[Node],
         old_numbers: &BTreeSet<u64>,
@@ -201,32 +223,29 @@ impl DigestFile {
         Ok(())
     }
 
-    fn write_entry(&self, number: u64, digest: PageDigest, kind: PageKind) -> io::Result<()> {
-        self.write_slot::<ENTRY_BYTES>(number, &Entry { digest, kind })
-    }
-
-    fn read_slot<const N: usize, T: BorshDeserialize>(&self, number: u64) -> io::Result<Option<T>> {
-        let mut bytes = [0; N];
-        match self.0.read_exact_at(&mut bytes, number.saturating_mul(ENTRY_BYTES as u64)) {
-            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(None),
-            result => result?,
+    fn write_entry(&mut self, number: u64, digest: PageDigest, kind: PageKind) -> io::Result<()> {
+        let next_number = self.first_number + (self.bytes.len() / ENTRY_BYTES) as u64;
+        if number != next_number || self.bytes.len() >= MAX_WRITE_BYTES {
+            self.flush_entries()?;
+            self.first_number = number;
         }
-        let (checksum, mut fields) = bytes.split_at(4);
-        let is_valid = checksum == compute_checksum(number, fields);
-        Ok(T::deserialize(&mut fields).ok().filter(|_| is_valid))
+        self.bytes.extend(encode_slot::<ENTRY_BYTES>(number, &Entry { digest, kind })?);
+        Ok(())
     }
 
-    fn write_slot<const N: usize>(
-        &self,
-        number: u64,
-        value: &impl BorshSerialize,
-    ) -> io::Result<()> {
-        let mut bytes = [0; N];
-        let (checksum, fields) = bytes.split_at_mut(4);
-        value.serialize(&mut &mut *fields)?;
-        checksum.copy_from_slice(&compute_checksum(number, fields));
-        self.0.write_all_at(&bytes, number * ENTRY_BYTES as u64)
+    fn flush_entries(&mut self) -> io::Result<()> {
+        self.file.write_all_at(&self.bytes, self.first_number * ENTRY_BYTES as u64)?;
+        self.bytes.clear();
+        Ok(())
     }
+}
+
+fn encode_slot<const N: usize>(number: u64, value: &impl BorshSerialize) -> io::Result<[u8; N]> {
+    let mut bytes = [0; N];
+    let (checksum, fields) = bytes.split_at_mut(4);
+    value.serialize(&mut &mut *fields)?;
+    checksum.copy_from_slice(&compute_checksum(number, fields));
+    Ok(bytes)
 }
 
 /// Returns each tree of `pages` with the kind of its leaves, always in the same order.

@@ -177,9 +177,10 @@ impl Environment {
 
 impl Snapshot {
     pub(crate) fn get(&self, table: Table, key: &[u8]) -> Result<Option<&[u8]>, DatabaseError> {
-        self.trees.check_key(table, key)?;
+        let mut checker = self.trees.create_checker(table);
+        checker.check_key(key)?;
         let value = self.environment.view_table(&self.transaction, table).get(key)?;
-        self.trees.check_value(table, key, value.map_or(0, <[u8]>::len)).map(|()| value)
+        checker.check_value(key, value.map_or(0, <[u8]>::len)).map(|()| value)
     }
 
     /// Iterates over the rows from `first_key`, which may be empty, to the end of `table`.
@@ -189,19 +190,20 @@ impl Snapshot {
         first_key: &[u8],
     ) -> Result<impl Iterator<Item = Result<Change<'a>, DatabaseError>> + use<'a>, DatabaseError>
     {
-        let mut leaf = self.trees.check_key(table, first_key)?;
+        let mut checker = self.trees.create_checker(table);
+        let mut leaf = checker.check_key(first_key)?;
         let mut rows =
             self.environment.view_table(&self.transaction, table).iter_from(first_key)?;
         let mut previous_key = None;
         Ok(std::iter::from_fn(move || {
             if let Some(key) = previous_key
-                && let Err(error) = self.trees.check_successor(table, key, &mut leaf)
+                && let Err(error) = checker.check_successor(key, &mut leaf)
             {
                 return Some(Err(error));
             }
             Some(rows.next()?.and_then(|(key, value)| {
                 previous_key = Some(key);
-                self.trees.check_value(table, key, value.map_or(0, <[u8]>::len))?;
+                checker.check_value(key, value.map_or(0, <[u8]>::len))?;
                 Ok((key, value))
             }))
         }))
@@ -349,7 +351,7 @@ impl Database {
             let _writer = self.writer_lock.lock();
             self.check_file()?;
             let environment = self.get_environment()?;
-            self.get_trees()?.check_changes(table, changes.iter().map(|(key, _)| *key))?;
+            self.get_trees()?.create_checker(table).check_changes(changes)?;
             let rows = environment.tables[table as usize];
             let mut transaction = self.begin_transaction(&environment)?;
             let mut row_count = 0;

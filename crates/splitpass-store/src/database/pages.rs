@@ -381,6 +381,24 @@ impl Tree {
     }
 }
 
+/// A branch page that has been checked.
+pub(super) struct CheckedBranch(pub(super) Vec<u8>);
+
+impl CheckedBranch {
+    /// Returns the child that follows the separators which `is_passed` selects, and the next child.
+    /// The first child has no key.
+    pub(super) fn find_child(
+        &self,
+        is_passed: impl Fn(&[u8]) -> bool,
+    ) -> Result<(usize, Node<'_>, Option<Node<'_>>)> {
+        let page = &self.0;
+        let pointers = get_slice(page, PAGE_HEADER_BYTES..get_u16(page, 12)?.into())?.as_chunks().0;
+        let parse = |pointer: &[u8; 2]| Node::parse(page, u16::from_ne_bytes(*pointer).into());
+        let index = pointers[1..].partition_point(|it| parse(it).is_ok_and(|it| is_passed(it.key)));
+        Ok((index, parse(&pointers[index])?, pointers.get(index + 1).map(parse).transpose()?))
+    }
+}
+
 impl<'a> Node<'a> {
     pub(super) fn get_child(&self) -> u64 {
         u64::from(self.flags) << 32 | u64::from(self.size)
