@@ -26,6 +26,8 @@ const MAX_BATCH_LINES: usize = 1024;
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a line that nothing waits for may stay unsynced.
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
+/// How long lines collect after a write that nothing waited for, so that they share one wake-up.
+const COLLECTION_DELAY: Duration = Duration::from_millis(2);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The queue of the audit log.
@@ -268,6 +270,9 @@ impl Writer {
                 if count > 0 {
                     tracing::error!(target: "audit", count, "audit lines were dropped");
                 }
+            }
+            if waiters.is_empty() && lines.len() < MAX_BATCH_LINES {
+                std::thread::sleep(COLLECTION_DELAY);
             }
             waiters.into_iter().for_each(|waiter| _ = waiter.send(()));
         }

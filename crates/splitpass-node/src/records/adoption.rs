@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use splitpass_crypto::Digest;
-use splitpass_protocol::Partition;
 use splitpass_protocol::cluster::{Cluster, KeyPolicy};
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::statement::Certified;
 use splitpass_protocol::store::{StoreError, Table};
+use splitpass_protocol::{AccountId, Partition};
 
 use super::audit_backlog::AuditLines;
 use super::login_record::reencrypt_shares;
@@ -21,7 +21,7 @@ use crate::ownership::partitions::DataState;
 use crate::takeover::lost_votes;
 
 /// Records adopted between two yields: about a millisecond of work, in whole verification batches.
-const CHUNK_SIZE: usize = 8;
+const CHUNK_SIZE: usize = 32;
 const DELETION_CHUNK_SIZE: usize = 256;
 
 /// How a record reached this node.
@@ -52,10 +52,15 @@ pub(crate) fn adopt_records(
         return Err(Refusal::InvalidRequest("records must ascend by account".to_owned()));
     }
     let cluster = node.get_cluster();
-    let mut checks = SignatureChecks::new(node, &cluster, KeyPolicy::Historical);
+    let mut checks = match source {
+        Source::Live => SignatureChecks::new(node, &cluster, KeyPolicy::Historical),
+        Source::Bulk => SignatureChecks::without_cache(&cluster, KeyPolicy::Historical),
+    };
     let mut relevant = Vec::new();
+    let is_new_range = is_range_empty(node, records.iter().map(|record| &record.account));
     for record in records {
-        let (version, held) = (record.compute_version(), read_version(node, &record.account)?);
+        let held = if is_new_range { None } else { read_version(node, &record.account)? };
+        let version = record.compute_version();
         if version.supersedes(held.as_ref()) || held.is_some_and(|it| it.conflicts_with(&version)) {
             record.add_checks(version.digest, &mut checks)?;
             relevant.push((record, version.digest));
@@ -139,6 +144,17 @@ pub(crate) fn prepare_records<'a>(
     prepared.collect()
 }
 
+/// Returns whether the store has no record from the first to the last of several `accounts`. One scan
+/// then replaces a lookup for each.
+fn is_range_empty<'a>(
+    node: &Node,
+    mut accounts: impl DoubleEndedIterator<Item = &'a AccountId>,
+) -> bool {
+    accounts.next().zip(accounts.next_back()).is_some_and(|(first, last)| {
+        node.store.scan(Table::Records, &first.0, &last.0, 1).is_ok_and(|rows| rows.is_empty())
+    })
+}
+
 /// Applies the adoption rule to one or more `records` of one partition, under its lock.
 fn store_records(
     node: &Node,
@@ -150,9 +166,10 @@ fn store_records(
     guard.admit_records()?;
     let (is_complete, mut new_writes) = (guard.get_row().data == DataState::Complete, Vec::new());
     let (mut changes, mut audit_lines) = (RecordBatch::new(node), AuditLines::default());
+    let is_new_range = is_range_empty(node, records.iter().map(|it| &it.record.account));
     for PreparedRecord { record, row, login } in records {
         let account = &record.account;
-        let held = RecordRow::read(node, account)?;
+        let held = if is_new_range { None } else { RecordRow::read(node, account)? };
         let (version, held_version) =
             (row.get_version(), held.as_ref().map(RecordRow::get_version));
         conflicting.extend(held_version.filter(|it| it.conflicts_with(&version)).map(|_| *record));

@@ -22,7 +22,7 @@ pub(crate) struct SignatureCache(Mutex<[HashSet<Digest>; 2]>);
 
 /// Signatures that must all be valid.
 pub(crate) struct SignatureChecks<'a> {
-    cache: &'a SignatureCache,
+    cache: Option<&'a SignatureCache>,
     cluster: &'a Cluster,
     policy: KeyPolicy,
     unverified: Vec<Check<'a>>,
@@ -32,7 +32,7 @@ struct Check<'a> {
     key: &'a VerifyingKey,
     message: Vec<u8>,
     signature: OperatorSignature,
-    cache_key: Digest,
+    cache_key: Option<Digest>,
 }
 
 impl SignatureCache {
@@ -52,7 +52,12 @@ impl SignatureCache {
 
 impl<'a> SignatureChecks<'a> {
     pub(crate) fn new(node: &'a Node, cluster: &'a Cluster, policy: KeyPolicy) -> Self {
-        Self { cache: &node.records.signatures, cluster, policy, unverified: Vec::new() }
+        Self { cache: Some(&node.records.signatures), ..Self::without_cache(cluster, policy) }
+    }
+
+    /// For signatures that no other message repeats, and that would evict those of writes in progress.
+    pub(crate) fn without_cache(cluster: &'a Cluster, policy: KeyPolicy) -> Self {
+        Self { cache: None, cluster, policy, unverified: Vec::new() }
     }
 
     /// Adds one signature. Fails if the policy does not admit its key.
@@ -61,11 +66,12 @@ impl<'a> SignatureChecks<'a> {
         statement: &impl Signable,
         signature: &OperatorSignature,
     ) -> Result<(), Refusal> {
-        let (message, cache_key) = build_message(self.cluster, statement, signature);
+        let message = build_message(self.cluster, statement, signature);
         let Ok(key) = self.cluster.get_verifying_key(signature, self.policy) else {
             return self.check_forked_signature(&message, signature);
         };
-        if !self.cache.contains(&cache_key) {
+        let cache_key = self.cache.map(|_| compute_cache_key(&message, signature));
+        if !self.cache.zip(cache_key).is_some_and(|(cache, key)| cache.contains(&key)) {
             self.unverified.push(Check { key, message, signature: *signature, cache_key });
         }
         Ok(())
@@ -85,9 +91,10 @@ impl<'a> SignatureChecks<'a> {
     pub(crate) fn verify(self) -> Result<(), Refusal> {
         let jobs: Vec<_> = self.unverified.iter().map(Check::to_job).collect();
         for (check, is_valid) in self.unverified.iter().zip(verify_batch(&jobs)) {
-            match is_valid {
-                true => self.cache.insert(check.cache_key),
-                false => self.check_forked_signature(&check.message, &check.signature)?,
+            if !is_valid {
+                self.check_forked_signature(&check.message, &check.signature)?;
+            } else if let Some((cache, key)) = self.cache.zip(check.cache_key) {
+                cache.insert(key);
             }
         }
         Ok(())
@@ -114,7 +121,8 @@ impl Check<'_> {
 pub(crate) fn sign_statement(node: &Node, statement: &impl Signable) -> OperatorSignature {
     let cluster = node.get_cluster();
     let signature = node.get_keys().sign(&cluster, statement);
-    node.records.signatures.insert(build_message(&cluster, statement, &signature).1);
+    let message = build_message(&cluster, statement, &signature);
+    node.records.signatures.insert(compute_cache_key(&message, &signature));
     signature
 }
 
@@ -164,15 +172,17 @@ pub(crate) fn check_distinct_signers(signers: [OperatorIndex; THRESHOLD]) -> Res
     is_distinct.then_some(()).ok_or(Refusal::InvalidProof)
 }
 
-/// Returns the signed bytes and the cache key.
+/// Returns the signed bytes.
 fn build_message(
     cluster: &Cluster,
     statement: &impl Signable,
     signature: &OperatorSignature,
-) -> (Vec<u8>, Digest) {
+) -> Vec<u8> {
+    statement.build_signing_input(cluster.get_id(), signature.operator, signature.key_epoch)
+}
+
+fn compute_cache_key(message: &[u8], signature: &OperatorSignature) -> Digest {
     let OperatorSignature { operator, key_epoch, signature } = signature;
-    let message = statement.build_signing_input(cluster.get_id(), *operator, *key_epoch);
-    let parts = [&[operator.get()][..], &key_epoch.to_le_bytes(), &signature.0, &message];
-    let cache_key = compute_digest("splitpass/1/verified", &parts);
-    (message, cache_key)
+    let parts = [&[operator.get()][..], &key_epoch.to_le_bytes(), &signature.0, message];
+    compute_digest("splitpass/1/verified", &parts)
 }
