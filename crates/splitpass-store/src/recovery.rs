@@ -89,7 +89,7 @@ pub(crate) fn recover_store(
         capacity_signal: Mutex::new(None),
         counters: Default::default(),
         shutdown: Default::default(),
-        is_scrub_due: true.into(),
+        is_scrub_due: false.into(),
         is_backlogged: false.into(),
         is_quarantine_obsolete: false.into(),
         has_new_records: false.into(),

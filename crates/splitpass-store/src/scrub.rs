@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use splitpass_protocol::store::{StoreError, Table, WriteBatch};
 
+use crate::database::DatabaseError;
 use crate::database::scrub::STEP_BYTES;
 use crate::directory::check_free_space;
 use crate::engine::{Engine, POLL_INTERVAL, RETRY_INTERVAL};
@@ -20,12 +21,12 @@ const STEP_INTERVAL: Duration =
 /// By this factor a scrub slows down while logins wait for the processor.
 const BACKLOG_FACTOR: u32 = 8;
 
-/// The time between two scrubs while no credential changes.
-const IDLE_INTERVAL: Duration = Duration::from_secs(24 * 3600);
+/// The time between two scrubs that read the whole database.
+const FULL_SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 
 /// Runs scrubs until the store closes.
 pub(crate) fn run_scrubs(engine: &Engine) {
-    let mut start_time = Instant::now();
+    let (mut start_time, mut full_scrub_time) = (Instant::now(), None::<Instant>);
     while !engine.shutdown.wait_for(POLL_INTERVAL) {
         // A corrupt list of free pages could make a scrub zero pages that are in use.
         if start_time.elapsed() < engine.options.checkpoint_interval || engine.guard.is_damaged() {
@@ -34,16 +35,25 @@ pub(crate) fn run_scrubs(engine: &Engine) {
         if engine.is_quarantine_obsolete.swap(false, Relaxed) {
             remove_quarantine(engine);
         }
-        if !engine.is_scrub_due.swap(false, SeqCst) && start_time.elapsed() < IDLE_INTERVAL {
+        // The wait takes no longer than a full scrub, and a page that changes often is read once.
+        let interval_s = engine.database.get_file_bytes() as f64 / BYTES_PER_SECOND as f64;
+        let is_full = full_scrub_time.is_none_or(|time| time.elapsed() >= FULL_SCRUB_INTERVAL);
+        let is_due = is_full
+            || start_time.elapsed().as_secs_f64() >= interval_s && engine.is_scrub_due.load(SeqCst);
+        if !is_due {
             continue;
         }
+        engine.is_scrub_due.store(false, SeqCst);
         start_time = Instant::now();
-        if let Err(error) = scrub_files(engine)
-            && !engine.shutdown.wait_for(RETRY_INTERVAL)
-        {
-            engine.is_scrub_due.store(true, SeqCst);
-            engine.counters.io_error_count.fetch_add(1, Relaxed);
-            tracing::warn!(%error, "a scrub failed and will be repeated");
+        match scrub_files(engine, is_full) {
+            Ok(()) => full_scrub_time = is_full.then_some(start_time).or(full_scrub_time),
+            Err(_) if engine.shutdown.wait_for(RETRY_INTERVAL) => {}
+            Err(error) => {
+                // After a failed sync the kernel may have dropped any earlier write of zeros.
+                full_scrub_time = None;
+                engine.counters.io_error_count.fetch_add(1, Relaxed);
+                tracing::warn!(%error, "a scrub failed and will be repeated");
+            }
         }
     }
 }
@@ -70,8 +80,9 @@ pub(crate) fn get_step_interval(engine: &Engine) -> Duration {
     STEP_INTERVAL * if engine.is_backlogged.load(Relaxed) { BACKLOG_FACTOR } else { 1 }
 }
 
-/// Erases every credential that was replaced or deleted before the call.
-fn scrub_files(engine: &Engine) -> Result<(), StoreError> {
+/// Erases every credential that was replaced or deleted before the call. Unless `is_full`, it reads only
+/// the pages that this process has written or freed since their last scrub.
+fn scrub_files(engine: &Engine, is_full: bool) -> Result<(), StoreError> {
     let pause = |duration| match engine.shutdown.wait_for(duration) {
         true => Err(build_closed_error()),
         false => engine.check_pages_intact().map_err(|error| engine.report_database_error(error)),
@@ -96,7 +107,20 @@ fn scrub_files(engine: &Engine) -> Result<(), StoreError> {
     while !release_buffers()? {
         pause(RETRY_INTERVAL)?;
     }
-    for table in Table::ALL {
+    let run_steps = |step: &dyn Fn(u64) -> Result<Option<u64>, DatabaseError>| {
+        let mut next_page = Some(0);
+        while let Some(page) = next_page {
+            let step_time = Instant::now();
+            next_page = step(page).map_err(report_error)?;
+            pause(get_step_interval(engine).saturating_sub(step_time.elapsed()))?;
+        }
+        Ok::<_, StoreError>(())
+    };
+    match is_full {
+        true => database.begin_full_scrub(),
+        false => run_steps(&|page| database.scrub_written_pages(page))?,
+    }
+    for table in Table::ALL.into_iter().filter(|_| is_full) {
         let mut next_key = Some(Vec::new());
         while let Some(key) = next_key {
             let step_time = Instant::now();
@@ -110,12 +134,7 @@ fn scrub_files(engine: &Engine) -> Result<(), StoreError> {
     while barrier.has_older_snapshots() {
         pause(POLL_INTERVAL)?;
     }
-    let mut next_page = Some(0);
-    while let Some(page) = next_page {
-        let step_time = Instant::now();
-        next_page = database.scrub_free_pages(&barrier, page).map_err(report_error)?;
-        pause(get_step_interval(engine).saturating_sub(step_time.elapsed()))?;
-    }
+    run_steps(&|page| database.scrub_free_pages(&barrier, page))?;
     engine.counters.scrub_count.fetch_add(1, Relaxed);
     Ok(())
 }

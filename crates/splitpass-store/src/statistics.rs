@@ -13,6 +13,8 @@ pub struct StoreStatistics {
     pub damaged_range_count: u64,
     /// The number of completed scrubs.
     pub scrub_count: u64,
+    /// The bytes of the database that scrubs have read.
+    pub scrubbed_bytes: u64,
     /// The position of the last batch written.
     pub written_position: u64,
     /// The position of the last durable batch.

@@ -112,6 +112,7 @@ impl DiskStore {
             corrupt_row_count: database.corrupt_row_count.load(Relaxed),
             damaged_range_count: database.list_damaged_ranges().len() as u64,
             scrub_count: counters.scrub_count.load(Relaxed),
+            scrubbed_bytes: database.scrubbed_bytes.load(Relaxed),
             durable_position: log.get_durable_position(),
             written_position: log.get_written_position(),
             memory_bytes,

@@ -18,6 +18,7 @@ use twox_hash::XxHash3_64;
 
 use super::file::read_state_table;
 use super::pages::{MAX_DEPTH, NO_PAGE, Node, PageFile, Tree};
+use super::stale_pages::StalePages;
 use super::{DatabaseError, DatabaseState, STATE_NAME, get_table_name};
 use crate::directory::open_file;
 
@@ -118,8 +119,13 @@ impl DigestFile {
 
     /// Durably describes the last transaction of `file`. The caller holds the writer's lock.
     ///
-    /// Reads the pages that this transaction changed, or all if the one before it is not described.
-    pub(super) fn record_transaction(&self, file: &File) -> Result<()> {
+    /// Reads the pages that this transaction changed, or all if the one before it is not described,
+    /// and adds them to `stale_pages`.
+    pub(super) fn record_transaction(
+        &self,
+        file: &File,
+        stale_pages: &mut StalePages,
+    ) -> Result<()> {
         let (pages, recorded_digest) =
             (PageFile::read(file)?, self.read_header()?.map(|header| header.meta_digest));
         if recorded_digest == Some(pages.meta_digest) {
@@ -133,10 +139,15 @@ impl DigestFile {
         let trees = list_trees(&pages)?;
         if previous_trees.is_none() {
             self.0.set_len(0)?;
+            stale_pages.written.clear();
+            stale_pages.distrust_free_pages(pages.file_page_count);
         }
+        // The trees do not show the pages that one transaction both wrote and freed.
+        let freed_pages = ignore_corruption(pages.list_free_pages(pages.transaction_id..))?;
+        freed_pages.into_iter().flatten().for_each(|number| stale_pages.add_freed_page(number));
         for (index, (tree, kind)) in trees.into_iter().enumerate() {
             let previous_tree = previous_trees.as_ref().map(|trees| trees[index].0);
-            self.record_tree(&pages, previous_tree, tree, kind)?;
+            self.record_tree(&pages, previous_tree, tree, kind, stale_pages)?;
         }
         self.0.sync_data()?;
         let header = Header { meta_digest: pages.meta_digest, state: read_state_table(&pages)?.0 };
@@ -152,7 +163,11 @@ impl DigestFile {
         previous_tree: Option<Tree>,
         tree: Tree,
         leaf_kind: PageKind,
+        stale_pages: &mut StalePages,
     ) -> Result<()> {
+        // Only its leaf knows where an overflow value ends, so the bytes after a new one are zeroed now.
+        let mut overflow_pages = *pages;
+        overflow_pages.is_zeroing = previous_tree.is_some();
         let select_root = |tree: Tree, depth| {
             Some(tree.root).filter(|root| *root != NO_PAGE && usize::from(tree.depth) == depth)
         };
@@ -177,10 +192,16 @@ impl DigestFile {
             }
             for &number in new_numbers.difference(&old_numbers) {
                 ignore_corruption(pages.visit_page(number, |is_leaf, nodes| {
+                    stale_pages.add_written_page(number);
                     let digest = PageDigest::compute(nodes.iter().map(|node| node.bytes));
                     if is_leaf {
                         writer.write_entry(number, digest, leaf_kind)?;
-                        writer.record_overflow_pages(pages, nodes, &old_children, leaf_kind)
+                        writer.record_overflow_pages(
+                            &overflow_pages,
+                            nodes,
+                            &old_children,
+                            leaf_kind,
+                        )
                     } else {
                         new_children.extend(nodes.iter().map(Node::get_child));
                         Ok(writer.write_entry(number, digest, PageKind::Index)?)

@@ -106,7 +106,7 @@ impl Database {
             )?;
             // Before the commit, so that no reader finds the row absent and its range undamaged.
             *self.damaged_ranges.write() = ranges;
-            transaction.commit()?;
+            self.commit_transaction(transaction)?;
             self.corrupt_row_count.fetch_add(corrected_count + lost_count, SeqCst);
             self.update_trees()?;
             tracing::error!(

@@ -12,6 +12,7 @@ mod prefetch;
 mod rows;
 mod salvage;
 pub(crate) mod scrub;
+mod stale_pages;
 mod verification;
 mod walk;
 
@@ -35,6 +36,7 @@ use self::pages::PageFile;
 use self::paths::Trees;
 use self::prefetch::HitCounter;
 use self::rows::{CHECKSUM_BYTES, Rows, TableView, put_row};
+use self::stale_pages::StalePages;
 use crate::directory::{create_directory, sync_directory};
 use crate::guard::FileIdentity;
 use crate::memtable::Change;
@@ -92,12 +94,15 @@ pub(crate) struct Database {
     writer_lock: Mutex<()>,
     /// Of the last transaction. `None` if they could not be read.
     trees: RwLock<Option<Arc<Trees>>>,
+    /// Locked under `writer_lock`.
+    stale_pages: Mutex<StalePages>,
     cache_budget: Arc<CacheBudget>,
     login_hits: HitCounter,
     damaged_ranges: RwLock<Vec<DamagedRange>>,
     /// Changes before a damaged range is cleared.
     pub(crate) clear_count: AtomicU64,
     pub(crate) corrupt_row_count: AtomicU64,
+    pub(crate) scrubbed_bytes: AtomicU64,
 }
 
 /// A read transaction.
@@ -251,11 +256,13 @@ impl Database {
             environment: RwLock::new(Some(Arc::new(environment))),
             writer_lock: Mutex::new(()),
             trees: RwLock::new(None),
+            stale_pages: Mutex::default(),
             cache_budget: Arc::default(),
             login_hits: HitCounter::default(),
             damaged_ranges: RwLock::new(damaged_ranges),
             clear_count: AtomicU64::new(0),
             corrupt_row_count: AtomicU64::new(0),
+            scrubbed_bytes: AtomicU64::new(0),
         };
         let new_state = DatabaseState {
             store_id: rand::random(),
@@ -368,7 +375,7 @@ impl Database {
             #[cfg(test)]
             crate::tests::faults::intercept_commit(&self.path)?;
             let transaction_id = transaction.id() as u64;
-            transaction.commit()?;
+            self.commit_transaction(transaction)?;
             self.transaction_id.store(transaction_id, SeqCst);
             self.update_trees()?;
             Ok(row_count)
@@ -388,7 +395,7 @@ impl Database {
         let environment = self.get_environment()?;
         let mut transaction = self.begin_transaction(&environment)?;
         put_row(environment.state_table, &mut transaction, key, &borsh::to_vec(value)?)?;
-        transaction.commit()?;
+        self.commit_transaction(transaction)?;
         self.update_trees()
     }
 
@@ -398,9 +405,17 @@ impl Database {
         &self,
         environment: &'a Environment,
     ) -> Result<RwTxn<'a>, DatabaseError> {
-        self.digests.record_transaction(&self.file)?;
+        self.record_transaction()?;
         self.read_pages()?.check_internal_pages()?;
         Ok(environment.handle.write_txn()?)
+    }
+
+    fn commit_transaction(&self, transaction: RwTxn) -> Result<(), DatabaseError> {
+        Ok(transaction.commit().inspect_err(|_| self.distrust_free_pages())?)
+    }
+
+    fn record_transaction(&self) -> Result<(), DatabaseError> {
+        self.digests.record_transaction(&self.file, &mut self.stale_pages.lock())
     }
 
     /// Returns the pages of the last transaction. The caller holds the writer's lock.
@@ -411,7 +426,7 @@ impl Database {
     /// Must follow each transaction, before the next begins.
     fn update_trees(&self) -> Result<(), DatabaseError> {
         // Reads continue on a full disk. The next transaction repeats this, and reports its error.
-        if let Err(error) = self.digests.record_transaction(&self.file) {
+        if let Err(error) = self.record_transaction() {
             tracing::warn!(%error, "cannot write the digests of the database's pages");
         }
         let previous_trees = self.trees.read().clone();

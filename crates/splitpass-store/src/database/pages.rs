@@ -5,7 +5,7 @@
 use std::borrow::Cow;
 use std::fs::File;
 use std::io;
-use std::ops::{ControlFlow, Range};
+use std::ops::{ControlFlow, Range, RangeBounds};
 use std::os::unix::fs::FileExt;
 
 use smallvec::SmallVec;
@@ -36,6 +36,7 @@ const ROOT_OFFSET: usize = 40;
 type Result<T> = std::result::Result<T, DatabaseError>;
 
 /// The last committed transaction. It is valid until the next write transaction begins.
+#[derive(Clone, Copy)]
 pub(super) struct PageFile<'a> {
     file: &'a File,
     pub(super) page_bytes: usize,
@@ -142,7 +143,7 @@ impl<'a> PageFile<'a> {
             let missing_pages = free_pages.iter().filter(|page| **page >= self.file_page_count);
             missing_pages.count() as u64 == missing_count
         };
-        match (missing_count > 0).then(|| self.list_free_pages(u64::MAX).map(is_free)) {
+        match (missing_count > 0).then(|| self.list_free_pages(..).map(is_free)) {
             None | Some(Ok(true)) => Ok(()),
             Some(Err(DatabaseError::Io(error))) => Err(error.into()),
             Some(_) => Err(DatabaseError::Corrupt(format!(
@@ -152,12 +153,16 @@ impl<'a> PageFile<'a> {
         }
     }
 
-    /// Returns the free pages that no snapshot from `transaction_id` on uses, in no order.
-    pub(super) fn list_free_pages(&self, transaction_id: u64) -> Result<Vec<u64>> {
+    /// Returns the free pages that the list has under `transaction_ids`, in no order. No snapshot from
+    /// that transaction on uses them, and the last transaction has all that it freed.
+    pub(super) fn list_free_pages(
+        &self,
+        transaction_ids: impl RangeBounds<u64>,
+    ) -> Result<Vec<u64>> {
         let mut pages = Vec::new();
         let _ = self.visit_tree(self.free_tree.root, &[], 0, &mut |leaf| {
             for node in leaf {
-                if get_u64(node.key, 0)? <= transaction_id {
+                if transaction_ids.contains(&get_u64(node.key, 0)?) {
                     let list = self.read_value(node)?;
                     for index in 1..=get_u64(&list, 0)? as usize {
                         let page = get_u64(&list, 8 * index)?;

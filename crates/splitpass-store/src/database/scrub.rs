@@ -3,9 +3,11 @@
 //! Each step excludes write transactions, and changes no byte that a snapshot can read.
 
 use std::ops::ControlFlow;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use fixedbitset::FixedBitSet;
 use splitpass_protocol::store::Table;
 
 use super::pages::PageFile;
@@ -49,6 +51,33 @@ impl Database {
         Ok(true)
     }
 
+    /// The caller then scrubs the leaves of every table, and the free pages.
+    pub(crate) fn begin_full_scrub(&self) {
+        let _writer = self.writer_lock.lock();
+        self.stale_pages.lock().written.clear();
+        self.distrust_free_pages();
+    }
+
+    /// Makes the next scrub read every free page.
+    pub(super) fn distrust_free_pages(&self) {
+        let page_count = self.get_file_bytes() / self.page_bytes as u64;
+        self.stale_pages.lock().distrust_free_pages(page_count);
+    }
+
+    /// Scrubs the branches and leaves from `first_page` on that were written since their last scrub.
+    /// Returns the page at which to continue.
+    pub(crate) fn scrub_written_pages(
+        &self,
+        first_page: u64,
+    ) -> Result<Option<u64>, DatabaseError> {
+        let _writer = self.writer_lock.lock();
+        let pages = self.read_pages_for_zeroing()?;
+        let written = &mut self.stale_pages.lock().written;
+        let numbers = written.ones().map(|number| number as u64);
+        let numbers = self.select_step(numbers.filter(|number| *number >= first_page));
+        self.scrub_step(numbers, written, |number| pages.visit_page(number, |_, _| Ok(())))
+    }
+
     /// Scrubs leaves of `table` from `first_key`. Returns the key at which to continue.
     pub(crate) fn scrub_leaves(
         &self,
@@ -81,6 +110,7 @@ impl Database {
             return Err(DatabaseError::Corrupt(format!("the index of {table:?} is invalid")));
         }
         self.file.sync_data()?;
+        self.scrubbed_bytes.fetch_add(read_bytes as u64, Relaxed);
         Ok(flow.is_break().then_some(next_key))
     }
 
@@ -93,7 +123,7 @@ impl Database {
         Ok(SnapshotBarrier { transaction_id, environment: Arc::downgrade(&environment) })
     }
 
-    /// Zeroes pages from `first_page` on that were free at `barrier`, which has no older snapshots,
+    /// Zeroes stale pages from `first_page` on that were free at `barrier`, which has no older snapshots,
     /// and those that a failed transaction left at the end. Returns the page at which to continue.
     pub(crate) fn scrub_free_pages(
         &self,
@@ -103,21 +133,44 @@ impl Database {
         let _writer = self.writer_lock.lock();
         let pages = self.read_pages_for_zeroing()?;
         pages.check_state_table()?;
-        let mut numbers = pages.list_free_pages(barrier.transaction_id)?;
-        numbers.extend(pages.used_page_count..pages.file_page_count);
-        numbers.retain(|number| (first_page..pages.file_page_count).contains(number));
-        let step_count = STEP_BYTES / pages.page_bytes;
-        let next_page =
-            (numbers.len() > step_count).then(|| *numbers.select_nth_unstable(step_count).1);
-        for number in numbers.into_iter().take(step_count) {
-            pages.zero_free_page(number)?;
+        let freed = &mut self.stale_pages.lock().freed;
+        let mut free_pages = FixedBitSet::with_capacity(freed.len());
+        for number in pages.list_free_pages(..=barrier.transaction_id)? {
+            free_pages.grow_and_insert(number as usize);
         }
+        let numbers = (free_pages.intersection(freed).map(|number| number as u64))
+            .chain(pages.used_page_count..pages.file_page_count)
+            .filter(|number| (first_page..pages.file_page_count).contains(number));
+        let numbers = self.select_step(numbers);
+        self.scrub_step(numbers, freed, |number| pages.zero_free_page(number))
+    }
+
+    /// Returns the pages of one step, and then the first of the next.
+    fn select_step(&self, numbers: impl Iterator<Item = u64>) -> Vec<u64> {
+        numbers.take(STEP_BYTES / self.page_bytes + 1).collect()
+    }
+
+    /// Durably scrubs the pages of [`Self::select_step`], and removes them from `stale_pages`.
+    fn scrub_step(
+        &self,
+        mut numbers: Vec<u64>,
+        stale_pages: &mut FixedBitSet,
+        scrub_page: impl Fn(u64) -> Result<(), DatabaseError>,
+    ) -> Result<Option<u64>, DatabaseError> {
+        let next_page = (numbers.len() > STEP_BYTES / self.page_bytes).then(|| numbers.pop());
+        numbers.iter().try_for_each(|number| scrub_page(*number))?;
         self.file.sync_data()?;
-        Ok(next_page)
+        self.scrubbed_bytes.fetch_add((numbers.len() * self.page_bytes) as u64, Relaxed);
+        for number in numbers {
+            stale_pages.grow(number as usize + 1);
+            stale_pages.remove(number as usize);
+        }
+        Ok(next_page.flatten())
     }
 
     fn read_pages_for_zeroing(&self) -> Result<PageFile<'_>, DatabaseError> {
         self.check_open()?;
+        self.record_transaction()?;
         let mut pages = self.read_pages()?;
         pages.is_zeroing = true;
         Ok(pages)

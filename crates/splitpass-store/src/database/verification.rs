@@ -34,7 +34,7 @@ impl PageFile<'_> {
     /// Checks the pages that every write transaction reads: the free list, the main tree and the state
     /// table. An outdated free list would make LMDB overwrite pages in use.
     pub(super) fn check_internal_pages(&self) -> Result<()> {
-        self.list_free_pages(u64::MAX)?;
+        self.list_free_pages(..)?;
         self.check_state_table()
     }
 

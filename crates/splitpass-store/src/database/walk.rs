@@ -52,7 +52,7 @@ impl<'a> Walk<'a> {
 
     /// Reads the list of free pages, none of which a table may use.
     pub(super) fn exclude_free_pages(&mut self) -> Result<()> {
-        let numbers = self.pages.list_free_pages(u64::MAX)?;
+        let numbers = self.pages.list_free_pages(..)?;
         let page_count = self.pages.file_page_count;
         numbers.into_iter().filter(|it| *it < page_count).try_for_each(|it| self.take_page(it))
     }

@@ -111,3 +111,54 @@ fn scrub_waits_for_a_snapshot_that_reads_a_deleted_row() {
     drop(snapshot);
     wait_until(|| find_secrets(&fixture.options.directory).is_empty());
 }
+
+/// Each scrub but the first knows only the pages that changed. Some transactions empty a table, and so
+/// free pages that they have written.
+#[test]
+fn every_later_scrub_erases_what_was_replaced_before_it() {
+    let mut fixture = Fixture::new();
+    let store = open_scrubbing_store(&mut fixture);
+    wait_until(|| store.get_statistics().scrub_count > 0);
+    let (mut rng, mut current_numbers) = (StdRng::seed_from_u64(2), BTreeMap::new());
+    let mut numbers = 0..;
+    for (row_count, insertion_ratio) in [(900, 1.0), (5, 0.5), (300, 0.7), (4000, 0.0), (40, 1.0)] {
+        for table in [Table::Logins, Table::Instances] {
+            let mut batch = WriteBatch::default();
+            for number in numbers.by_ref().take(row_count) {
+                let key = rng.random_range(0..400_u16).to_be_bytes().to_vec();
+                let value = (rng.random_bool(insertion_ratio))
+                    .then(|| build_secret(number, rng.random_range(4..400)));
+                current_numbers.insert((table, key.clone()), value.as_ref().map(|_| number));
+                batch.0.push(Mutation { table, key, value });
+            }
+            // A table without credentials gets their bytes from LMDB's buffers.
+            batch.put(Table::Feed, &[rng.random()], &vec![0_u8; rng.random_range(1..3000)]);
+            store.write(batch).unwrap();
+            run_checkpoint(&store, CheckpointMode::Exact).unwrap();
+        }
+        let expected: BTreeSet<_> = current_numbers.values().flatten().copied().collect();
+        wait_until(|| find_secrets(&fixture.options.directory) == expected);
+    }
+    assert!(!store.get_statistics().has_corrupt_page);
+}
+
+#[test]
+fn scrub_after_one_change_reads_few_pages() {
+    let mut fixture = Fixture::new();
+    let store = fixture.open_expecting(Intact);
+    for index in 0..4000_u32 {
+        write_row(&store, &index.to_be_bytes(), Some(&[0; 900])).unwrap();
+    }
+    write_row(&store, b"a", Some(&build_secret(1, 50))).unwrap();
+    run_checkpoint(&store, CheckpointMode::Exact).unwrap();
+    drop(store);
+    let store = open_scrubbing_store(&mut fixture);
+    wait_until(|| store.get_statistics().scrub_count == 1);
+    let full_bytes = store.get_statistics().scrubbed_bytes;
+    assert!(full_bytes > 4000 * 900, "{full_bytes}");
+    write_row(&store, b"a", None).unwrap();
+    wait_until(|| store.get_statistics().scrub_count == 2);
+    assert_eq!(find_secrets(&fixture.options.directory.join("database")), [].into());
+    let later_bytes = store.get_statistics().scrubbed_bytes - full_bytes;
+    assert!(later_bytes < full_bytes / 20, "{later_bytes} after {full_bytes}");
+}
