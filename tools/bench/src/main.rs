@@ -17,6 +17,8 @@ enum Command {
     Preload(preload::Arguments),
     /// Send open-loop load to preloaded accounts and verify every result.
     Load(Box<load::Arguments>),
+    /// Send whole OpenID Connect logins to a login service and verify every ID token.
+    Oidc(Box<load::oidc::Arguments>),
     /// Combine the result files of the generators of one run.
     Merge(report::merge::Arguments),
     /// Write the keys and the roles of a test cluster on a list of hosts.
@@ -49,6 +51,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
     match command {
         Command::Preload(arguments) => preload::run(arguments).map(|()| ExitCode::SUCCESS),
         Command::Load(arguments) => load::run(*arguments),
+        Command::Oidc(arguments) => load::oidc::run(*arguments),
         Command::Merge(arguments) => report::merge::run(arguments),
         Command::Plan(arguments) => hosts::plan::run(&arguments).map(|()| ExitCode::SUCCESS),
         Command::Run(arguments) => hosts::run::run(&arguments),

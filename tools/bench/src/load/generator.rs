@@ -61,6 +61,8 @@ impl Generator {
         thread_count: Option<NonZeroUsize>,
     ) -> Result<Self> {
         workload.validate(shard.count)?;
+        let has_oidc = workload.refresh_rate + workload.userinfo_rate > 0.0;
+        ensure!(!has_oidc, "only the command oidc sends refresh_rate and userinfo_rate");
         let descriptor_count = splitpass_server::reserve_descriptors(MAX_DESCRIPTOR_COUNT)?;
         let max_concurrency =
             descriptor_count.saturating_sub(RESERVED_DESCRIPTOR_COUNT) as usize / OPERATOR_COUNT;
@@ -188,7 +190,7 @@ fn count_ephemeral_ports() -> Option<usize> {
 }
 
 /// Prints the logins of each period that have ended one second after it, until `end` is closed.
-fn print_progress(report: &Mutex<Report>, start: Instant, end: &mpsc::Receiver<()>) {
+pub(super) fn print_progress(report: &Mutex<Report>, start: Instant, end: &mpsc::Receiver<()>) {
     for start_s in (0..).step_by(PROGRESS_PERIOD_S) {
         let seconds = start_s..start_s + PROGRESS_PERIOD_S;
         let time = start + Duration::from_secs(seconds.end as u64 + 1);

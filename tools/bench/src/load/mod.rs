@@ -5,6 +5,7 @@ mod driver;
 mod generator;
 mod meter;
 mod network;
+pub mod oidc;
 mod operations;
 mod platform;
 mod ranges;

@@ -85,6 +85,7 @@ impl Run {
             Kind::Change => return Box::pin(self.run_change(timing)).await,
             Kind::ReturningLogin => return Box::pin(self.run_returning_login(timing)).await,
             Kind::SessionCheck => return Box::pin(self.run_session_check(timing)).await,
+            Kind::Refresh | Kind::Userinfo => unreachable!("`Generator::prepare` refuses them"),
             Kind::Login | Kind::DefaultProfileLogin => {
                 changed_user.unwrap_or_else(|| get_owner(selector.choose_popular(&mut rand::rng())))
             }

@@ -79,7 +79,7 @@ impl Iterator for Schedule {
     }
 }
 
-fn list_rates(workload: &Workload, step: &Step) -> [(Kind, f64); 11] {
+fn list_rates(workload: &Workload, step: &Step) -> [(Kind, f64); 13] {
     let Workload { change_rate, mix, botnet, returning, .. } = workload;
     [
         (Kind::Login, step.login_rate),
@@ -93,6 +93,8 @@ fn list_rates(workload: &Workload, step: &Step) -> [(Kind, f64); 11] {
         (Kind::ReturningLogin, returning.login_rate),
         (Kind::SessionCheck, workload.session_check_rate),
         (Kind::Stuffing, step.stuffing_rate),
+        (Kind::Refresh, workload.refresh_rate),
+        (Kind::Userinfo, workload.userinfo_rate),
     ]
 }
 

@@ -41,6 +41,10 @@ pub struct Workload {
     pub change_rate: f64,
     /// Checks per second of whether an earlier login's session is current.
     pub session_check_rate: f64,
+    /// Refreshes per second. Only `oidc` sends them.
+    pub refresh_rate: f64,
+    /// Userinfo calls per second. Only `oidc` sends them.
+    pub userinfo_rate: f64,
     /// Which accounts the logins use.
     pub popularity: Popularity,
     /// Further operations.
@@ -173,6 +177,8 @@ impl Default for Workload {
             steps: Vec::new(),
             change_rate: 0.0,
             session_check_rate: 0.0,
+            refresh_rate: 0.0,
+            userinfo_rate: 0.0,
             popularity: Popularity::default(),
             mix: Mix::default(),
             botnet: Botnet::default(),
@@ -234,6 +240,8 @@ impl Workload {
             ("returning.login_rate", returning.login_rate, MAX_RATE),
             ("change_rate", self.change_rate, MAX_RATE),
             ("session_check_rate", self.session_check_rate, MAX_RATE),
+            ("refresh_rate", self.refresh_rate, MAX_RATE),
+            ("userinfo_rate", self.userinfo_rate, MAX_RATE),
             ("popularity.zipf_exponent", popularity.zipf_exponent, 0.99),
             ("popularity.busy_fraction", popularity.busy_fraction, 1.0),
             ("mix.typo_fraction", mix.typo_fraction, 1.0),

@@ -103,6 +103,10 @@ pub enum Kind {
     RevokedPasswordLogin,
     /// An application's check that an earlier login's password is still current.
     SessionCheck,
+    /// An application's refresh of its tokens at the login service.
+    Refresh,
+    /// An application's userinfo call to the login service.
+    Userinfo,
 }
 
 /// All operations of one [`Kind`].

@@ -1,0 +1,138 @@
+//! The connections of browsers and of the application to the service's instances.
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context as _, Result};
+use bytes::Bytes;
+use futures::FutureExt as _;
+use futures::future::BoxFuture;
+use http::{Request, Response, Uri};
+use http_body_util::{BodyExt as _, Full};
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::client::legacy::Client;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use rand::seq::SliceRandom as _;
+use rustls::pki_types::{CertificateDer, pem::PemObject as _};
+use splitpass_client_core::{CarrierError, Carriers, PlatformFuture};
+use splitpass_sim::hooks::PlatformHooks;
+use tokio::net::TcpStream;
+
+/// After it, a connection tries the next instance.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Creates the pools of browsers and applications.
+pub(super) struct PoolFactory {
+    browser_connector: HttpsConnector<Balancer>,
+    application_connector: HttpsConnector<Balancer>,
+}
+
+/// The connections of one browser or application.
+#[derive(Clone)]
+pub(super) struct Pool(Client<HttpsConnector<Balancer>, Full<Bytes>>);
+
+/// Stands for the DNS records of the instances.
+#[derive(Clone)]
+struct Balancer(Arc<[SocketAddr]>);
+
+impl PoolFactory {
+    pub(super) fn new(addresses: Vec<SocketAddr>, ca_path: Option<&Path>) -> Result<Self> {
+        let mut roots = rustls::RootCertStore::empty();
+        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+        if let Some(path) = ca_path {
+            let certificates: Result<Vec<_>, _> =
+                CertificateDer::pem_file_iter(path).and_then(Iterator::collect);
+            roots.add_parsable_certificates(certificates.context("cannot read --ca")?);
+        }
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let mut tls = rustls::ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        tls.resumption = rustls::client::Resumption::disabled();
+        let create_builder =
+            || HttpsConnectorBuilder::new().with_tls_config(tls.clone()).https_or_http();
+        let balancer = Balancer(addresses.into());
+        Ok(Self {
+            browser_connector: create_builder()
+                .enable_all_versions()
+                .wrap_connector(balancer.clone()),
+            application_connector: create_builder().enable_http1().wrap_connector(balancer),
+        })
+    }
+
+    /// With TLS, it uses HTTP/2.
+    pub(super) fn create_browser_pool(&self) -> Pool {
+        Pool(Client::builder(TokioExecutor::new()).build(self.browser_connector.clone()))
+    }
+
+    pub(super) fn create_application_pool(&self) -> Pool {
+        Pool(Client::builder(TokioExecutor::new()).build(self.application_connector.clone()))
+    }
+}
+
+impl Pool {
+    pub(super) async fn send(&self, request: Request<Full<Bytes>>) -> Result<Response<Bytes>> {
+        let (head, body) = self.0.request(request).await?.into_parts();
+        Ok(Response::from_parts(head, body.collect().await?.to_bytes()))
+    }
+}
+
+/// The page's requests to the relay share its connection.
+impl PlatformHooks for Pool {
+    fn wrap_carriers(&self, _native: Box<dyn Carriers>) -> Box<dyn Carriers> {
+        Box::new(self.clone())
+    }
+}
+
+impl Carriers for Pool {
+    fn has_datagrams(&self) -> bool {
+        false
+    }
+
+    fn send_datagram(&self, _address: &str, _datagram: &[u8]) {}
+
+    fn receive_datagram(&self) -> PlatformFuture<Vec<u8>> {
+        Box::pin(std::future::pending())
+    }
+
+    fn post(&self, url: &str, body: Vec<u8>) -> PlatformFuture<Result<Vec<u8>, CarrierError>> {
+        let (pool, request) = (self.clone(), Request::post(url).body(body.into()));
+        let exchange = async move { anyhow::Ok(pool.send(request?).await?.into_body().into()) };
+        Box::pin(exchange.map(|result| result.map_err(|error| CarrierError(format!("{error:#}")))))
+    }
+}
+
+impl tower::Service<Uri> for Balancer {
+    type Response = TokioIo<TcpStream>;
+    type Error = std::io::Error;
+    type Future = BoxFuture<'static, std::io::Result<Self::Response>>;
+
+    fn poll_ready(&mut self, _: &mut std::task::Context) -> std::task::Poll<std::io::Result<()>> {
+        Ok(()).into()
+    }
+
+    fn call(&mut self, _: Uri) -> Self::Future {
+        let mut addresses = self.0.to_vec();
+        addresses.shuffle(&mut rand::rng());
+        Box::pin(async move {
+            let last_address = addresses.pop().ok_or(std::io::ErrorKind::AddrNotAvailable)?;
+            let stream = 'connection: {
+                for address in addresses {
+                    let attempt =
+                        tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address));
+                    if let Ok(Ok(stream)) = attempt.await {
+                        break 'connection stream;
+                    }
+                }
+                TcpStream::connect(last_address).await?
+            };
+            stream.set_nodelay(true)?;
+            // Closed connections would otherwise use up the generator's ports within seconds.
+            stream.set_zero_linger()?;
+            Ok(TokioIo::new(stream))
+        })
+    }
+}
