@@ -1,11 +1,12 @@
 //! A bounded concurrent map whose entries leave in insertion order.
 
 use std::collections::VecDeque;
-use std::hash::Hash;
+use std::hash::{BuildHasher as _, Hash};
 use std::ops::Range;
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
 use parking_lot::{Mutex, MutexGuard};
 use splitpass_protocol::{AccountId, AttemptId, HandshakeId};
 
@@ -14,7 +15,7 @@ use super::pacer::{Pacer, TABLE_COST};
 /// The number of independently locked parts of each in-memory table. A full shard rehashes in about
 /// a millisecond.
 pub(crate) const SHARD_COUNT: usize = 64;
-/// The order queue also holds removed keys, so it may be this many times longer than the map.
+/// The ring also holds removed entries, so it may be this many times longer than the capacity.
 const ORDER_FACTOR: usize = 4;
 
 /// A key with uniformly distributed bytes.
@@ -41,21 +42,38 @@ impl ShardKey for (AccountId, u64) {
     }
 }
 
-/// No method iterates over a hash map, so results do not depend on the hasher's random seed.
+/// No method iterates over a hash table, so results do not depend on the hasher's random seed.
 pub(crate) struct ExpiringMap<K, V>([Mutex<Shard<K, V>>; SHARD_COUNT]);
 
+/// A ring, which is written and freed sequentially, and an index that is small enough for the caches.
 pub(crate) struct Shard<K, V> {
     capacity: usize,
-    values: HashMap<K, V>,
-    /// Keys with their insertion times, in ascending order of time.
-    order: VecDeque<(Duration, K)>,
+    /// In ascending order of time.
+    entries: VecDeque<Entry<K, V>>,
+    /// The sequence number of the first entry. It wraps around.
+    first_number: u32,
+    /// The sequence numbers of the entries that have a value.
+    numbers: HashTable<u32>,
+    hasher: RandomState,
+}
+
+struct Entry<K, V> {
+    insertion_time_ns: u64,
+    key: K,
+    /// `None` after a removal.
+    value: Option<V>,
 }
 
 impl<K: ShardKey, V> ExpiringMap<K, V> {
     pub(crate) fn new(capacity: usize) -> Self {
-        let capacity = capacity.div_ceil(SHARD_COUNT);
         Self(std::array::from_fn(|_| {
-            Mutex::new(Shard { capacity, values: HashMap::default(), order: VecDeque::new() })
+            Mutex::new(Shard {
+                capacity: capacity.div_ceil(SHARD_COUNT),
+                entries: VecDeque::new(),
+                first_number: 0,
+                numbers: HashTable::new(),
+                hasher: RandomState::default(),
+            })
         }))
     }
 
@@ -65,7 +83,7 @@ impl<K: ShardKey, V> ExpiringMap<K, V> {
     }
 
     pub(crate) fn count_entries(&self) -> usize {
-        self.0.iter().map(|shard| shard.lock().values.len()).sum()
+        self.0.iter().map(|shard| shard.lock().numbers.len()).sum()
     }
 
     /// Returns `convert` of each entry that was inserted during `period`.
@@ -96,58 +114,80 @@ impl<K: ShardKey, V> ExpiringMap<K, V> {
 
 impl<K: ShardKey, V> Shard<K, V> {
     pub(crate) fn get(&self, key: &K) -> Option<&V> {
-        self.values.get(key)
+        self.entries[self.find_key(key)?].value.as_ref()
     }
 
     pub(crate) fn remove(&mut self, key: &K) -> Option<V> {
-        self.values.remove(key)
+        self.remove_value(self.find_key(key)?)
     }
 
     /// Sets the value of `key`, evicting the oldest entry if the shard is full. A key that is
     /// already present keeps its insertion time.
     pub(crate) fn insert(&mut self, key: K, value: V, time: Duration) {
-        if self.values.insert(key, value).is_some() {
-            return;
+        if let Some(index) = self.find_key(&key) {
+            return self.entries[index].value = Some(value);
         }
-        // Before the push, which would double a full queue's allocation.
-        while self.values.len() > self.capacity || self.order.len() >= ORDER_FACTOR * self.capacity
+        while self.numbers.len() >= self.capacity
+            || self.entries.len() >= ORDER_FACTOR * self.capacity
+            || self.entries.front().is_some_and(|entry| entry.value.is_none())
         {
             self.remove_oldest();
         }
-        let last_time = self.order.back().map_or(time, |(last_time, _)| *last_time);
-        self.order.push_back((time.max(last_time), key));
+        let Self { capacity, entries, first_number, numbers, hasher } = self;
+        if entries.len() == entries.capacity() && entries.len() < *capacity {
+            // Doubling could exceed the capacity.
+            entries.reserve_exact(entries.len().clamp(1, *capacity - entries.len()));
+        }
+        let last_time_ns = entries.back().map_or(0, |entry| entry.insertion_time_ns);
+        let number = first_number.wrapping_add(entries.len() as u32);
+        let insertion_time_ns = last_time_ns.max(time.as_nanos() as u64);
+        entries.push_back(Entry { insertion_time_ns, key, value: Some(value) });
+        numbers.insert_unique(hasher.hash_one(key), number, |number| {
+            hasher.hash_one(entries[number.wrapping_sub(*first_number) as usize].key)
+        });
     }
 
-    /// Returns the number of keys examined.
+    /// Returns the number of entries examined.
     fn visit_period(&self, period: &Range<Duration>, mut visit: impl FnMut(&K, &V)) -> usize {
-        let indices = self.find_index(period.start)..self.find_index(period.end.max(period.start));
-        for (_, key) in self.order.range(indices.clone()) {
-            if let Some(value) = self.values.get(key) {
-                visit(key, value);
-            }
+        let indices = self.find_time(period.start)..self.find_time(period.end.max(period.start));
+        for Entry { key, value, .. } in self.entries.range(indices.clone()) {
+            value.iter().for_each(|value| visit(key, value));
         }
         indices.len()
     }
 
-    /// Returns the number of keys examined.
+    /// Returns the number of entries examined.
     fn remove_older_than(&mut self, cutoff: Duration) -> usize {
-        let key_count = self.find_index(cutoff);
-        (0..key_count).for_each(|_| self.remove_oldest());
-        if self.order.is_empty() {
-            self.values.shrink_to(0);
-            self.order.shrink_to(0);
+        let entry_count = self.find_time(cutoff);
+        (0..entry_count).for_each(|_| self.remove_oldest());
+        if self.entries.is_empty() {
+            (self.entries, self.numbers) = Default::default();
         }
-        key_count
+        entry_count
     }
 
-    fn find_index(&self, time: Duration) -> usize {
-        self.order.partition_point(|(insertion_time, _)| *insertion_time < time)
+    fn find_key(&self, key: &K) -> Option<usize> {
+        let get_index = |number: &u32| number.wrapping_sub(self.first_number) as usize;
+        let has_key = |number: &u32| self.entries[get_index(number)].key == *key;
+        self.numbers.find(self.hasher.hash_one(key), has_key).map(get_index)
+    }
+
+    fn find_time(&self, time: Duration) -> usize {
+        self.entries.partition_point(|it| u128::from(it.insertion_time_ns) < time.as_nanos())
+    }
+
+    fn remove_value(&mut self, index: usize) -> Option<V> {
+        let Entry { key, value, .. } = &mut self.entries[index];
+        let (value, number) = (value.take()?, self.first_number.wrapping_add(index as u32));
+        let entry = self.numbers.find_entry(self.hasher.hash_one(*key), |it| *it == number);
+        entry.expect("each value has a number").remove();
+        Some(value)
     }
 
     fn remove_oldest(&mut self) {
-        if let Some((_, key)) = self.order.pop_front() {
-            self.values.remove(&key);
-        }
+        self.remove_value(0);
+        self.entries.pop_front();
+        self.first_number = self.first_number.wrapping_add(1);
     }
 }
 
@@ -182,12 +222,26 @@ mod tests {
     }
 
     #[test]
-    fn removed_keys_do_not_accumulate() {
-        let map = ExpiringMap::new(SHARD_COUNT);
-        for index in 0..100 {
+    fn removed_keys_do_not_accumulate_behind_an_old_entry() {
+        let map = ExpiringMap::new(2 * SHARD_COUNT);
+        insert(&map, 0);
+        for index in 1..100 {
             insert(&map, index);
-            map.lock_shard(&build_key(index)).remove(&build_key(index));
+            let mut shard = map.lock_shard(&build_key(index));
+            assert_eq!(shard.remove(&build_key(index)), Some(index));
+            assert!(shard.entries.len() <= 2 * ORDER_FACTOR);
         }
-        assert_eq!(map.lock_shard(&build_key(0)).order.len(), ORDER_FACTOR);
+    }
+
+    #[test]
+    fn keys_are_found_after_the_sequence_number_wraps_around() {
+        let map = ExpiringMap::new(20 * SHARD_COUNT);
+        map.lock_shard(&build_key(0)).first_number = u32::MAX - 15;
+        (0..30).for_each(|index| insert(&map, index));
+        let shard = map.lock_shard(&build_key(0));
+        for index in 0..30 {
+            assert_eq!(shard.get(&build_key(index)), (index >= 10).then_some(&index));
+        }
+        assert_eq!(shard.entries.capacity(), 20);
     }
 }
