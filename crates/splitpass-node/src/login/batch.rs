@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::FutureExt as _;
 use futures::future::BoxFuture;
-use splitpass_crypto::{StartJob, StartOutput, evaluate_batch};
+use splitpass_crypto::{StartJob, StartOutput, Zeroizing, evaluate_batch};
 use splitpass_protocol::cluster::{Cluster, OperatorKeys};
 use splitpass_protocol::message::{FinishRequest, Refusal, Response, StartRequest, StartResponse};
 use splitpass_protocol::statement::Statement;
@@ -18,8 +18,8 @@ use splitpass_protocol::store::{LogPosition, StoreError};
 use super::attempts::Limits;
 use super::finish::{ProvedLogin, SignedStatement};
 use super::sign_statements;
-use super::start::{RecordedAttempt, Start, Step, Wait};
-use crate::{Hop, Node};
+use super::start::{RecordedAttempt, Seeds, Start, Step, Wait};
+use crate::Node;
 
 /// A request of a login.
 #[expect(clippy::large_enum_variant, reason = "half of all rounds have the large variant")]
@@ -47,7 +47,7 @@ pub(super) struct Context {
 /// The requests that have been decided. `T` is the caller's tag.
 struct Batch<T> {
     context: Arc<Context>,
-    starts: Vec<(T, Start, RecordedAttempt)>,
+    starts: Vec<(T, Box<Start>, RecordedAttempt)>,
     /// One for each of `starts`.
     jobs: Vec<StartJob>,
     finishes: Vec<(T, ProvedLogin, Result<Statement, Refusal>)>,
@@ -60,7 +60,7 @@ struct Batch<T> {
 /// The answers that are computed, and wait for the log.
 struct Answers<T> {
     context: Arc<Context>,
-    starts: Vec<(T, Start, RecordedAttempt, StartOutput)>,
+    starts: Vec<(T, Box<Start>, RecordedAttempt, StartOutput)>,
     finishes: Vec<(T, ProvedLogin, Result<SignedStatement, Refusal>)>,
 }
 
@@ -68,7 +68,7 @@ struct Answers<T> {
 pub(crate) fn serve_rounds<T: Send + 'static>(
     node: &Arc<Node>,
     rounds: Vec<(T, Round)>,
-    hop: Hop,
+    _: crate::Hop,
 ) -> Vec<PendingResults<T>> {
     let mut batch = Batch::new(Context::new(node), rounds.len());
     let (mut starts, mut cold_starts) = (Vec::with_capacity(rounds.len()), Vec::new());
@@ -78,7 +78,7 @@ pub(crate) fn serve_rounds<T: Send + 'static>(
         match round {
             Round::Finish(request) => batch.decide_finish(tag, &request),
             Round::Start { request, needs_reservation } => {
-                match Start::new(&batch.context, request, needs_reservation, hop) {
+                match Start::new(&batch.context, request, needs_reservation) {
                     Ok(start) if start.prefetch_record() => cold_starts.push((tag, start)),
                     Ok(start) => starts.push((tag, start)),
                     Err(refusal) => batch.refuse_request(tag, refusal),
@@ -86,8 +86,10 @@ pub(crate) fn serve_rounds<T: Send + 'static>(
             }
         }
     }
-    for (tag, start) in starts.into_iter().chain(cold_starts) {
-        batch.decide_start(tag, start);
+    let mut seeds = Zeroizing::new(vec![[[0; 32]; 2]; starts.len() + cold_starts.len()]);
+    node.environment.fill_random(seeds.as_flattened_mut().as_flattened_mut());
+    for ((tag, start), seeds) in starts.into_iter().chain(cold_starts).zip(&*seeds) {
+        batch.decide_start(tag, start, seeds);
     }
     batch.compute_answers()
 }
@@ -96,7 +98,7 @@ pub(crate) fn serve_rounds<T: Send + 'static>(
 pub(crate) async fn serve_round(
     node: &Arc<Node>,
     round: Round,
-    hop: Hop,
+    hop: crate::Hop,
 ) -> Result<Response, Refusal> {
     let results = serve_rounds(node, vec![((), round)], hop);
     join_results(results).await.pop().expect("the request has a result").1
@@ -133,8 +135,7 @@ impl<T: Send + 'static> Batch<T> {
 
     fn decide_finish(&mut self, tag: T, request: &FinishRequest) {
         match ProvedLogin::confirm(&self.context, request) {
-            Ok(login) => {
-                let statement = login.build_statement(&self.context, request);
+            Ok((login, statement)) => {
                 // The reply tells the client that the entry is gone, so a crash must not restore it.
                 self.position = self.context.node.store.get_written_position();
                 self.finishes.push((tag, login, statement));
@@ -143,8 +144,8 @@ impl<T: Send + 'static> Batch<T> {
         }
     }
 
-    fn decide_start(&mut self, tag: T, mut start: Start) {
-        match start.advance() {
+    fn decide_start(&mut self, tag: T, mut start: Box<Start>, seeds: &Seeds) {
+        match start.advance(seeds) {
             Ok(Step::Evaluate(job, recorded)) => {
                 self.position = self.position.max(recorded.position);
                 self.jobs.push(job);
@@ -162,18 +163,19 @@ impl<T: Send + 'static> Batch<T> {
     }
 
     /// Each such result has its own deadline, which does not depend on the rest of the batch.
-    fn pad_result(&mut self, tag: T, start: Start, result: Result<StartResponse, Refusal>) {
+    fn pad_result(&mut self, tag: T, start: Box<Start>, result: Result<StartResponse, Refusal>) {
         let padding = self.context.node.environment.pad_duration(start.get_read_time());
         let result = self.context.count_start(result);
         self.results.push(padding.map(|()| vec![(tag, result)]).boxed());
     }
 
-    fn park_start(&mut self, tag: T, start: Start, wait: Wait) {
+    fn park_start(&mut self, tag: T, start: Box<Start>, wait: Wait) {
         let context = Arc::clone(&self.context);
         self.results.push(Box::pin(async move {
             start.wait(wait).await;
+            let seeds = Zeroizing::new([(); 2].map(|()| context.node.environment.generate_bytes()));
             let mut batch = Self::new(context, 1);
-            batch.decide_start(tag, start);
+            batch.decide_start(tag, start, &seeds);
             join_results(batch.compute_answers()).await
         }));
     }

@@ -1,20 +1,20 @@
 //! The second round of a login: verify `KE3`, confirm the attempt, sign the statement.
 //! [`super::batch`] calls the steps.
 
-use splitpass_crypto::{Digest, ServerHandshake, SymmetricKey};
-use splitpass_protocol::account::{Instance, is_outdated};
+use splitpass_crypto::{Digest, ServerHandshake, SymmetricKey, WrappedDeviceKey};
+use splitpass_protocol::account::{Instance, WriteIntent, is_outdated};
 use splitpass_protocol::message::{
     FinishPayload, FinishRequest, MAX_AUTHORIZATION_LIFETIME, Purpose, Refusal, Response,
 };
 use splitpass_protocol::statement::{Authorization, OperatorSignature, SessionClaims, Statement};
-use splitpass_protocol::{AccountId, Epochs, Timestamp};
+use splitpass_protocol::{AccountId, Epochs, OPERATOR_COUNT, Subject, Timestamp};
 
 use super::attempts::EntryKey;
 use super::batch::Context;
 use super::start::check_freshness;
 use super::{confirmation, credential};
 use crate::Node;
-use crate::records::{History, LoginCredential, LoginRecord};
+use crate::records::{History, LoginRecord};
 use crate::tickets::WriteTerms;
 
 /// What a node keeps between the two rounds.
@@ -26,6 +26,21 @@ pub(super) struct Handshake {
     pub timestamp: Timestamp,
     pub epochs: Epochs,
     pub purpose: Purpose,
+    /// `None` for a fake credential.
+    pub fields: Option<AccountFields>,
+    /// `fields` are current for as long as the account's record has this revision.
+    pub revision: u64,
+}
+
+/// What the answer to a session's finish takes from the account's record.
+#[derive(Clone, Copy)]
+pub(super) struct AccountFields {
+    subject: Subject,
+    generation: u64,
+    provider_reset_version: u64,
+    wrapped_device_key: WrappedDeviceKey,
+    key_epochs: [u32; OPERATOR_COUNT],
+    argon2_profile: u8,
 }
 
 pub(super) type SignedStatement = (Statement, OperatorSignature);
@@ -34,44 +49,61 @@ pub(super) type SignedStatement = (Statement, OperatorSignature);
 pub(super) struct ProvedLogin {
     handshake: Box<Handshake>,
     session_key: SymmetricKey,
-    record: LoginRecord,
+}
+
+impl AccountFields {
+    pub(super) fn new(record: &LoginRecord) -> Option<Self> {
+        record.account.as_ref().map(|credential| Self {
+            subject: credential.subject,
+            generation: credential.generation,
+            provider_reset_version: History::get_provider_writes(record.history).reset_version,
+            wrapped_device_key: credential.header.wrapped_device_key,
+            key_epochs: credential.header.key_epochs,
+            argon2_profile: credential.header.argon2_profile,
+        })
+    }
 }
 
 impl ProvedLogin {
-    /// Verifies `KE3`, removes the attempt, and begins the lease of a session.
-    pub(super) fn confirm(context: &Context, request: &FinishRequest) -> Result<Self, Refusal> {
-        let Context { node, limits, .. } = context;
-        // `KE3` is verified first, so that only a holder of the password learns the account's state.
-        let (handshake, session_key) = take_handshake(node, request)?;
-        if let Some(signature) = request.signature {
-            // Peers may ask for it. They verify it.
-            let (attempt, now) = (handshake.key.attempt, node.environment.get_monotonic_time());
-            node.login.signatures.lock_shard(&attempt).insert(attempt, signature, now);
-        }
-        let guard = node.lock_account(&handshake.account);
-        // The password was correct, so the attempt is no guess even if a check below fails.
-        let confirmation = handshake.key.to_confirmation(handshake.account);
-        let credential = Some(handshake.credential_digest.into());
-        confirmation::apply_locked(node, &confirmation, credential, limits)?;
-        guard.check_epochs(Some(handshake.epochs))?;
-        let record = credential::load_record(node, &handshake.account)?;
-        // Under the lock, a write either precedes the version check or sees the lease.
-        if let (Purpose::Session { .. }, Some(credential)) = (&handshake.purpose, &record.account)
-            && record.version == handshake.key.version
-        {
-            let now = node.environment.get_monotonic_time();
-            node.leases.record_session(&handshake.account, credential.generation, now);
-        }
-        Ok(Self { handshake, session_key, record })
-    }
-
-    /// Returns the statement to sign, unless a write has replaced the password.
-    pub(super) fn build_statement(
-        &self,
+    /// Verifies `KE3` and removes the attempt. Also returns the statement to sign, or a refusal that
+    /// must wait for the log as well.
+    pub(super) fn confirm(
         context: &Context,
         request: &FinishRequest,
-    ) -> Result<Statement, Refusal> {
-        build_statement(context, &self.handshake, &self.record, request)
+    ) -> Result<(Self, Result<Statement, Refusal>), Refusal> {
+        let Context { node, limits, .. } = context;
+        // `KE3` is verified first, so that only a holder of the password learns the account's state.
+        let (mut handshake, session_key) = take_handshake(node, request)?;
+        let (account, now) = (handshake.account, node.environment.get_monotonic_time());
+        if let Some(signature) = request.signature {
+            // Peers may ask for it. They verify it.
+            let attempt = handshake.key.attempt;
+            node.login.signatures.lock_shard(&attempt).insert(attempt, signature, now);
+        }
+        let guard = node.lock_account(&account);
+        // The password was correct, so the attempt is no guess even if a check below fails.
+        let credential = Some(handshake.credential_digest.into());
+        confirmation::apply_locked(
+            node,
+            &handshake.key.to_confirmation(account),
+            credential,
+            limits,
+        )?;
+        guard.check_epochs(Some(handshake.epochs))?;
+        let statement = if let Purpose::Write(intent) = handshake.purpose {
+            let record = credential::load_record(node, &account)?;
+            drop(guard);
+            (handshake.update_fields(&record))
+                .and_then(|()| handshake.authorize_write(node, intent, &record, request))
+        } else {
+            // Under the lock, a write either precedes the version check or sees the lease.
+            let result = match node.store.get_login_revision(&account.0) == handshake.revision {
+                true => Ok(()),
+                false => handshake.update_fields(&credential::load_record(node, &account)?),
+            };
+            result.and_then(|()| handshake.begin_session(context, request))
+        };
+        Ok((Self { handshake, session_key }, statement))
     }
 
     /// Returns the answer. The removal of the attempt must be durable.
@@ -86,9 +118,9 @@ impl ProvedLogin {
             other => other,
         })?;
         let (statement, signature) = signed_statement?;
-        let header = &get_credential(&self.record)?.header;
-        let refresh_interval = match is_outdated(cluster, header.argon2_profile, &header.key_epochs)
-        {
+        let AccountFields { wrapped_device_key, key_epochs, argon2_profile, .. } =
+            handshake.fields.ok_or(Refusal::InvalidProof)?;
+        let refresh_interval = match is_outdated(cluster, argon2_profile, &key_epochs) {
             true => node.login.refresh_limiter.count_login(node.environment.get_monotonic_time()),
             false => 1,
         };
@@ -96,8 +128,8 @@ impl ProvedLogin {
         let payload = FinishPayload {
             statement,
             signature,
-            wrapped_device_key: header.wrapped_device_key,
-            key_epochs: header.key_epochs,
+            wrapped_device_key,
+            key_epochs,
             refresh_interval,
             priority_token: node.login.priority_key.issue(account, &key.attempt, *timestamp),
         };
@@ -106,62 +138,71 @@ impl ProvedLogin {
     }
 }
 
-fn get_credential(record: &LoginRecord) -> Result<&LoginCredential, Refusal> {
-    record.account.as_ref().ok_or(Refusal::InvalidProof)
-}
-
-fn build_statement(
-    Context { node, cluster, .. }: &Context,
-    handshake: &Handshake,
-    record: &LoginRecord,
-    request: &FinishRequest,
-) -> Result<Statement, Refusal> {
-    // A malicious operator can certify two states for one version, of which one replaces the other.
-    if record.version != handshake.key.version
-        || credential::get_digest(record) != handshake.credential_digest
-    {
-        return Err(Refusal::UnknownHandshake);
+impl Handshake {
+    /// Takes the fields of the current `record`. Fails if a write has replaced the password.
+    fn update_fields(&mut self, record: &LoginRecord) -> Result<(), Refusal> {
+        // A malicious operator can certify two states for one version, of which one replaces the other.
+        let is_current = record.version == self.key.version
+            && credential::get_digest(record) == self.credential_digest;
+        self.fields = AccountFields::new(record);
+        is_current.then_some(()).ok_or(Refusal::UnknownHandshake)
     }
-    let credential = get_credential(record)?;
 
-    Ok(match handshake.purpose {
-        Purpose::Write(intent) => {
-            let (account, ticket) = (handshake.account, request.ticket.as_deref());
-            node.check_no_pending_reset(&account, &credential.recovery_key, record.history)?;
-            let expiry = validate_expiry(node, request.expiry)?;
-            let terms = WriteTerms { account, intent, expiry };
-            terms.check_accompanying_ticket(node, ticket, record)?;
-            let (version, abort_count) = (record.version + 1, record.abort_count);
-            Statement::Write(Authorization {
-                instance: Instance { account, version, abort_count },
-                intent,
-                expiry,
-                time: terms.compute_time(ticket),
-                attempt: Some(handshake.key.attempt),
-                epochs: handshake.epochs,
-            })
-        }
-        Purpose::Session { ref audience, nonce, client_key } => {
-            let issued_at = handshake.timestamp.0 / 1000;
-            let expires_at = issued_at + cluster.get_settings().get_token_lifetime().as_secs();
-            let reset_version = History::get_provider_writes(record.history).reset_version;
-            Statement::Session(SessionClaims {
-                cluster_id: *cluster.get_id(),
-                subject: credential.subject,
-                audience: audience.clone(),
-                issued_at,
-                expires_at: request.expiry.map_or(expires_at, |it| expires_at.min(it.0 / 1000)),
-                attempt: handshake.key.attempt,
-                nonce,
-                client_key,
-                account: handshake.account,
-                version: record.version,
-                generation: credential.generation,
-                epochs: handshake.epochs,
-                provider_reset_version: (reset_version > 0).then_some(reset_version),
-            })
-        }
-    })
+    fn authorize_write(
+        &self,
+        node: &Node,
+        intent: WriteIntent,
+        record: &LoginRecord,
+        request: &FinishRequest,
+    ) -> Result<Statement, Refusal> {
+        let credential = record.account.as_ref().ok_or(Refusal::InvalidProof)?;
+        let (account, ticket) = (self.account, request.ticket.as_deref());
+        node.check_no_pending_reset(&account, &credential.recovery_key, record.history)?;
+        let expiry = validate_expiry(node, request.expiry)?;
+        let terms = WriteTerms { account, intent, expiry };
+        terms.check_accompanying_ticket(node, ticket, record)?;
+        let (version, abort_count) = (record.version + 1, record.abort_count);
+        Ok(Statement::Write(Authorization {
+            instance: Instance { account, version, abort_count },
+            intent,
+            expiry,
+            time: terms.compute_time(ticket),
+            attempt: Some(self.key.attempt),
+            epochs: self.epochs,
+        }))
+    }
+
+    /// Records the session's lease, and returns its claims. The caller holds the account's lock.
+    fn begin_session(
+        &self,
+        Context { node, cluster, .. }: &Context,
+        request: &FinishRequest,
+    ) -> Result<Statement, Refusal> {
+        let (Purpose::Session { audience, nonce, client_key }, Some(fields)) =
+            (&self.purpose, self.fields)
+        else {
+            return Err(Refusal::InvalidProof);
+        };
+        let now = node.environment.get_monotonic_time();
+        node.leases.record_session(&self.account, fields.generation, now);
+        let issued_at = self.timestamp.0 / 1000;
+        let expires_at = issued_at + cluster.get_settings().get_token_lifetime().as_secs();
+        Ok(Statement::Session(SessionClaims {
+            cluster_id: *cluster.get_id(),
+            subject: fields.subject,
+            audience: audience.clone(),
+            issued_at,
+            expires_at: request.expiry.map_or(expires_at, |it| expires_at.min(it.0 / 1000)),
+            attempt: self.key.attempt,
+            nonce: *nonce,
+            client_key: *client_key,
+            account: self.account,
+            version: self.key.version,
+            generation: fields.generation,
+            epochs: self.epochs,
+            provider_reset_version: Some(fields.provider_reset_version).filter(|it| *it > 0),
+        }))
+    }
 }
 
 /// Removes the handshake if `request` completes it. Any other request leaves it in place.

@@ -20,11 +20,11 @@ use super::attempts::{Access, AttemptLog, Class, Entry, EntryClass, EntryKey, Li
 use super::batch::Context;
 use super::credential::EvaluationInput;
 use super::evaluations::CredentialId;
-use super::finish::Handshake;
+use super::finish::{AccountFields, Handshake};
 use super::proof::{Proof, classify_entry};
 use super::{confirmation, credential};
 use crate::records::LoginRecord;
-use crate::{Hop, Node, records, repair, tickets};
+use crate::{Node, records, repair, tickets};
 
 /// How long a start waits for capacity before it is refused as busy.
 const MAX_WAIT: Duration = Duration::from_millis(500);
@@ -45,7 +45,6 @@ pub(super) struct Start {
     request: StartRequest,
     attempt: AttemptId,
     needs_reservation: bool,
-    hop: Hop,
     progress: Progress,
     verification: Option<Verification>,
     may_wait: bool,
@@ -55,6 +54,9 @@ pub(super) struct Start {
     /// times, and a client could average out the noise over results that cost no guess.
     read_time: Duration,
 }
+
+/// Fresh random bytes for an evaluation, and for the identifier of its handshake.
+pub(super) type Seeds = [[u8; 32]; 2];
 
 /// What a [`Start`] needs next.
 #[expect(clippy::large_enum_variant, reason = "nearly every start has the large variant")]
@@ -88,6 +90,8 @@ pub(super) struct RecordedAttempt {
     epochs: Epochs,
     argon2_profile: u8,
     key_epoch: u32,
+    fields: Option<AccountFields>,
+    revision: u64,
 }
 
 /// A start that holds capacity for an evaluation.
@@ -106,6 +110,8 @@ enum Progress {
 /// The account's state at the time of an admission decision.
 struct Snapshot {
     record: LoginRecord,
+    /// The revision just before the record was read.
+    revision: u64,
     epochs: Epochs,
     /// Whether the attempt is in the log already, so that an evaluation costs no further guess.
     has_entry: bool,
@@ -144,8 +150,7 @@ impl Start {
         context: &Arc<Context>,
         request: StartRequest,
         needs_reservation: bool,
-        hop: Hop,
-    ) -> Result<Self, Refusal> {
+    ) -> Result<Box<Self>, Refusal> {
         let Context { node, cluster, limits, .. } = &**context;
         validate_purpose(&request.purpose)?;
         check_freshness(node, request.timestamp, limits)?;
@@ -160,18 +165,17 @@ impl Start {
             let now = node.environment.get_monotonic_time();
             node.login.refresh_limiter.check_refresh(&attempt, now)?;
         }
-        Ok(Self {
+        Ok(Box::new(Self {
             context: Arc::clone(context),
             request,
             attempt,
             needs_reservation,
-            hop,
             progress: Progress::NothingToUndo,
             verification: None,
             may_wait: true,
             renewal: None,
             read_time: Duration::ZERO,
-        })
+        }))
     }
 
     /// Returns whether the account's record needs a disk read, which the store then begins.
@@ -186,18 +190,20 @@ impl Start {
 
     /// Obtains capacity and records the attempt. It verifies the request's proof, and waits, only if
     /// there is no capacity without.
-    pub(super) fn advance(&mut self) -> Result<Step, Refusal> {
+    pub(super) fn advance(&mut self, seeds: &Seeds) -> Result<Step, Refusal> {
         if std::mem::take(&mut self.request.sync) {
             return Ok(Step::Park(Wait::Repair));
         }
         if let Some(admitted) = self.renewal.take() {
-            return self.begin_evaluation(*admitted);
+            return self.begin_evaluation(*admitted, seeds);
         }
         self.read_time = self.context.node.environment.get_monotonic_time();
         loop {
             let (snapshot, decision) = self.decide()?;
             match decision {
-                Decision::Admitted(admission) => return self.use_capacity(snapshot, admission),
+                Decision::Admitted(admission) => {
+                    return self.use_capacity(snapshot, admission, seeds);
+                }
                 Decision::NeedsProof => {
                     let (version, class) =
                         (snapshot.record.version, self.verify_proof(&snapshot.record)?);
@@ -248,6 +254,8 @@ impl Start {
             timestamp,
             epochs,
             purpose,
+            fields: recorded.fields,
+            revision: recorded.revision,
         });
         let now = node.environment.get_monotonic_time();
         node.login.handshakes.lock_shard(&id).insert(id, handshake, now);
@@ -257,7 +265,12 @@ impl Start {
         Ok(StartResponse { version_tag, epochs, evaluation })
     }
 
-    fn use_capacity(&mut self, snapshot: Snapshot, admission: Admission) -> Result<Step, Refusal> {
+    fn use_capacity(
+        &mut self,
+        snapshot: Snapshot,
+        admission: Admission,
+        seeds: &Seeds,
+    ) -> Result<Step, Refusal> {
         let Context { node, cluster, keys, .. } = &*self.context;
         // If a reservation's claim failed here, the client's other claims would be entries without
         // a quorum. So a reservation needs a writable store and a share that opens.
@@ -272,7 +285,7 @@ impl Start {
                 Ok(Step::Park(Wait::Padding))
             }
             Admission::Evaluate(class) => {
-                self.begin_evaluation(Admitted { snapshot, input, class })
+                self.begin_evaluation(Admitted { snapshot, input, class }, seeds)
             }
             Admission::Reserve => {
                 self.progress = Progress::NothingToUndo;
@@ -325,11 +338,12 @@ impl Start {
         let account = &request.account;
         let guard = node.lock_account(account);
         let epochs = guard.check_epochs(request.epochs)?;
+        let revision = node.store.get_login_revision(&account.0);
         let record = credential::load_record(node, account)?;
         // A write may have replaced the keys while the start waited.
         let verification = self.verification.filter(|it| it.version == record.version);
         let confirmed_version = confirmation::get_version(node, &self.attempt);
-        let mut snapshot = Snapshot { record, epochs, has_entry: false };
+        let mut snapshot = Snapshot { record, revision, epochs, has_entry: false };
         let is_outdated_claim =
             (request.reservation_tag).is_some_and(|tag| tag != self.build_context(&snapshot).1);
         let record = &snapshot.record;
@@ -410,14 +424,17 @@ impl Start {
     }
 
     /// Records the attempt, and returns its evaluation's job. An invalid `KE1` rolls its entry back.
-    fn begin_evaluation(&mut self, admitted: Admitted) -> Result<Step, Refusal> {
+    fn begin_evaluation(
+        &mut self,
+        admitted: Admitted,
+        [seed, id]: &Seeds,
+    ) -> Result<Step, Refusal> {
         let Admitted { snapshot, input, class } = admitted;
         let (Context { node, cluster, keys, .. }, request) = (&*self.context, &self.request);
         let StartRequest { account, ke1, timestamp, purpose, .. } = request;
         let (oprf_context, version_tag) = self.build_context(&snapshot);
-        let Snapshot { record, epochs, .. } = snapshot;
+        let Snapshot { record, revision, epochs, .. } = snapshot;
         let (key_epoch, epoch_keys) = keys.get_current(cluster);
-        let (seed, id) = (node.environment.generate_bytes(), node.environment.generate_bytes());
         let job = StartJob {
             ke1: *ke1,
             share: input.share,
@@ -432,11 +449,9 @@ impl Start {
             ),
             server_key: Arc::clone(&epoch_keys.exchange_key),
             cluster_id: cluster.get_id().0,
-            seed: Zeroizing::new(seed),
+            seed: Zeroizing::new(*seed),
         };
-        // The node that forwards the finish may run an earlier release.
-        let id = HandshakeId(id);
-        let handshake = if self.hop == Hop::Client { id.mark_for_signature() } else { id };
+        let handshake = HandshakeId(std::array::from_fn(|offset| id[offset])).mark_for_signature();
 
         let key = EntryKey { attempt: self.attempt, version: record.version };
         let credential_digest = credential::get_digest(&record);
@@ -455,6 +470,8 @@ impl Start {
                 epochs,
                 argon2_profile,
                 key_epoch,
+                fields: AccountFields::new(&record),
+                revision,
             },
         ))
     }
