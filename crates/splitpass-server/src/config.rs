@@ -299,7 +299,7 @@ impl Default for LimitConfig {
             request_timeout_ms: require_nonzero::<5_000>(),
             idle_timeout_ms: require_nonzero::<60_000>(),
             target_queueing_delay_ms: require_nonzero::<60>(),
-            busy_poll_interval_us: 2000,
+            busy_poll_interval_us: 3000,
             shutdown_grace_period_ms: 1_000,
         }
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::JoinHandle;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -21,6 +21,9 @@ use crate::server::Server;
 pub(crate) const WORKERS_PER_RECEIVER: usize = 8;
 /// The kernel bounds the buffer of each socket, so several hold the datagrams of a longer stall.
 pub(crate) const SOCKETS_PER_RECEIVER: usize = 4;
+/// A busy receiver reads this fraction of the commit interval before a commit, which leaves the workers
+/// time to append their entries. See `journal/commit-cadence.md`.
+const COMMIT_LEAD_DIVISOR: u32 = 3;
 /// Holds the datagrams of one source that the kernel has coalesced.
 const RECEIVE_BUFFER_BYTES: usize = (1 << 16) + 64;
 /// How long a receiver waits for a datagram while the queue is empty, and while it is not.
@@ -123,8 +126,26 @@ fn receive_datagrams(
         }
         server.wake_workers();
         if is_drained {
-            std::thread::sleep(server.admission.get_load().batch_delay);
+            let (commit_time, now) = (server.store.get_next_commit_time(), Instant::now());
+            let interval = server.config.storage.get_commit_interval();
+            let max_delay = server.admission.get_load().batch_delay;
+            std::thread::sleep(compute_read_delay(commit_time, interval, now).min(max_delay));
         }
+    }
+}
+
+/// Returns the time until just before a commit, given that they repeat at `interval` from
+/// `commit_time`. An earlier read would make smaller batches, whose replies would leave no sooner.
+fn compute_read_delay(commit_time: Instant, interval: Duration, now: Instant) -> Duration {
+    if interval.is_zero() {
+        return Duration::MAX;
+    }
+    let lead_time = now + interval / COMMIT_LEAD_DIVISOR;
+    let remainder =
+        |duration: Duration| Duration::from_nanos_u128(duration.as_nanos() % interval.as_nanos());
+    match commit_time.checked_duration_since(lead_time) {
+        Some(delay) => remainder(delay),
+        None => interval - remainder(lead_time - commit_time),
     }
 }
 
@@ -134,5 +155,22 @@ fn submit_datagram(server: &Arc<Server>, bytes: &[u8], path: ReturnPath, age: Du
         server.serve_link_message(bytes, address, LinkCarrier::Datagram { age }, send);
     } else {
         server.submit_datagram(bytes, address.to_canonical(), age, send);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn read_precedes_the_next_commit_that_it_can_reach_by_a_third_of_the_interval() {
+        let (origin, interval) = (Instant::now(), Duration::from_millis(3));
+        let get_time = |time_us| origin + Duration::from_micros(time_us);
+        for (commit_us, expected_delay_us) in
+            [(11_500, 500), (10_500, 2500), (5500, 500), (17_500, 500)]
+        {
+            let delay = compute_read_delay(get_time(commit_us), interval, get_time(10_000));
+            assert_eq!(delay.as_micros(), expected_delay_us, "commit at {commit_us} us");
+        }
     }
 }

@@ -38,6 +38,7 @@ pub(crate) struct LogQueue {
     writer_condition: Condvar,
     written_position: AtomicU64,
     durable_position: AtomicU64,
+    pub(super) next_commit_time: Mutex<Instant>,
 }
 
 struct State {
@@ -99,6 +100,7 @@ impl LogQueue {
             writer_condition: Condvar::new(),
             written_position: AtomicU64::new(position),
             durable_position: AtomicU64::new(position),
+            next_commit_time: Mutex::new(Instant::now()),
         }
     }
 

@@ -8,6 +8,7 @@ use splitpass_protocol::store::StoreError;
 
 use super::pacer::CommitPacer;
 use super::segments::Segment;
+use crate::DiskStore;
 use crate::engine::{Engine, POLL_INTERVAL, RETRY_INTERVAL};
 
 /// A larger buffer, left by a bulk write, is not kept for the next group.
@@ -21,6 +22,14 @@ pub(crate) struct LogWriter {
     pub(crate) offset: u64,
 }
 
+impl DiskStore {
+    /// Returns the earliest time of the next group commit. Under sustained load, commits begin at that
+    /// time and then once per [`crate::StoreOptions::commit_interval`].
+    pub fn get_next_commit_time(&self) -> Instant {
+        *self.engine.log.next_commit_time.lock()
+    }
+}
+
 impl LogWriter {
     /// Commits groups until the store closes.
     pub(crate) fn commit_groups(mut self, engine: &Engine) {
@@ -28,6 +37,9 @@ impl LogWriter {
         let mut pacer = CommitPacer::new(engine.options.commit_interval, Instant::now());
         while let Some((group, last_position)) = engine.log.take_group(buffer) {
             let start_time = Instant::now();
+            let next_commit_time =
+                pacer.record_commit(start_time, engine.is_backlogged.load(Relaxed));
+            *engine.log.next_commit_time.lock() = next_commit_time;
             buffer = group.encode_group(engine.store_id, engine.log.get_durable_position() + 1);
             while let Err(error) = self.append_group(engine, &buffer, last_position) {
                 if !engine.log.has_failed() {
@@ -48,7 +60,7 @@ impl LogWriter {
             if buffer.capacity() > MAX_RETAINED_BUFFER_BYTES {
                 buffer = Vec::new();
             }
-            thread::sleep(pacer.record_commit(start_time, Instant::now()));
+            thread::sleep(next_commit_time.saturating_duration_since(Instant::now()));
         }
     }
 
