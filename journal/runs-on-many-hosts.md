@@ -28,4 +28,4 @@ Starvation by `SIGSTOP` leaves the machine's network at full speed, unlike steal
 
 Fifteen hosts in network namespaces on four busy cores: two nodes per operator, three generators and two relays, with 40,000 accounts. A run took 5 s more than
 its workload. Starving two nodes of one range raised that range's p50 from 7 to 44 ms and left the other at 8. A host's record of 15 s had 5 to 12 KB.
-The recorder took 1.2% of a core, on a machine with several hundred processes.
+The recorder first searched all processes for its children, which took 1.2% of a core. It now gets their identifiers.

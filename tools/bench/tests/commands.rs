@@ -130,6 +130,18 @@ fn every_login_survives_a_killed_and_a_paused_relay() {
 }
 
 #[test]
+fn stuffing_goes_through_the_relay_if_that_is_the_only_carrier() {
+    let cluster = TestCluster::start();
+    let relay = cluster.start_relay(&["--no-rate-limit"]);
+    let arguments =
+        "--accounts 1 --seed 1 --rate 0 --stuffing-rate 20 --duration 2 --transport relay";
+    let output = run_load(&cluster, &format!("{arguments} --relay {}", relay.url));
+    let stuffing = &output.assert_success().parse_json()["operations"]["stuffing"];
+    assert_eq!(stuffing["per_operation"]["sent_datagrams"], 0.0, "{stuffing}");
+    assert!(stuffing["results"]["evaluated"].as_u64() > Some(0), "{stuffing}");
+}
+
+#[test]
 fn a_bulk_preload_resumes_and_gives_every_operator_real_accounts() {
     let options = ClusterOptions { node_counts: [1, 2, 3, 1, 2], ..ClusterOptions::default() };
     let cluster = TestCluster::start_with(options);

@@ -13,7 +13,7 @@ use crate::stall::merge_stops;
 
 /// A starved process runs once in each period of this length.
 const STARVATION_PERIOD_MS: u64 = 20;
-const STARVATION_RUN_TIME_MS: u64 = STARVATION_PERIOD_MS / 5;
+const DEFAULT_STARVED_PERCENT: u64 = 20;
 
 /// A value of `--fault`, written `KIND:TARGET,...:START-END`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,8 +31,8 @@ pub struct Fault {
 pub enum FaultKind {
     /// It is stopped.
     Pause,
-    /// It is stopped for four fifths of the time.
-    Starve,
+    /// It runs for only this percentage of the time, which is a multiple of 5.
+    Starve(u64),
     /// It gets SIGKILL, and stays down until the next run.
     Kill,
 }
@@ -64,10 +64,11 @@ fn list_signals<'a>(faults: impl Iterator<Item = &'a Fault>) -> Vec<(u64, Signal
         let time_ms = seconds.start as u64 * 1000..seconds.end as u64 * 1000;
         match kind {
             FaultKind::Pause => stops.push((0, time_ms)),
-            FaultKind::Starve => stops
-                .extend((time_ms.step_by(STARVATION_PERIOD_MS as usize)).map(|start| {
-                    (0, start + STARVATION_RUN_TIME_MS..start + STARVATION_PERIOD_MS)
-                })),
+            FaultKind::Starve(percent) => {
+                stops.extend((time_ms.step_by(STARVATION_PERIOD_MS as usize)).map(|start| {
+                    (0, start + STARVATION_PERIOD_MS * percent / 100..start + STARVATION_PERIOD_MS)
+                }))
+            }
             FaultKind::Kill => signals.push((time_ms.start, Signal::KILL)),
         }
     }
@@ -84,12 +85,22 @@ impl FromStr for Fault {
     fn from_str(text: &str) -> Result<Self> {
         let (kind, targets, seconds) = match text.split(':').collect::<Vec<_>>()[..] {
             ["pause", targets, seconds] => (FaultKind::Pause, targets, parse_seconds(seconds)?),
-            ["starve", targets, seconds] => (FaultKind::Starve, targets, parse_seconds(seconds)?),
+            ["starve", targets, seconds] => {
+                (FaultKind::Starve(DEFAULT_STARVED_PERCENT), targets, parse_seconds(seconds)?)
+            }
+            ["starve", targets, seconds, percent] => {
+                let percent: u64 = percent.parse()?;
+                ensure!(
+                    (5..100).contains(&percent) && percent.is_multiple_of(5),
+                    "the percentage is {percent}; it must be a multiple of 5 from 5 to 95"
+                );
+                (FaultKind::Starve(percent), targets, parse_seconds(seconds)?)
+            }
             ["kill", targets, second] => {
                 (FaultKind::Kill, targets, second.parse()?..second.parse()?)
             }
             _ => bail!(
-                "expected pause:TARGETS:START-END, starve:TARGETS:START-END or kill:TARGETS:START"
+                "expected pause:TARGETS:START-END, starve:TARGETS:START-END[:PERCENT] or kill:TARGETS:START"
             ),
         };
         Ok(Self { kind, targets: targets.split(',').map(str::to_owned).collect(), seconds })
@@ -109,7 +120,9 @@ impl fmt::Display for Fault {
         let (targets, Range { start, end }) = (self.targets.join(","), &self.seconds);
         match self.kind {
             FaultKind::Pause => write!(formatter, "pause:{targets}:{start}-{end}"),
-            FaultKind::Starve => write!(formatter, "starve:{targets}:{start}-{end}"),
+            FaultKind::Starve(percent) => {
+                write!(formatter, "starve:{targets}:{start}-{end}:{percent}")
+            }
             FaultKind::Kill => write!(formatter, "kill:{targets}:{start}"),
         }
     }
@@ -130,10 +143,12 @@ mod tests {
 
     #[test]
     fn parsing_inverts_formatting_and_rejects_other_text() {
-        for text in ["pause:operator-1:60-120", "starve:a,b:0-1", "kill:c:5"] {
+        for text in ["pause:operator-1:60-120", "starve:a,b:0-1:35", "kill:c:5"] {
             assert_eq!(text.parse::<Fault>().unwrap().to_string(), text);
         }
-        for text in ["pause:a:5", "pause:a:5-5", "kill:a:1-2", "stop:a:1-2", "pause:1-2"] {
+        for text in
+            ["pause:a:5", "pause:a:5-5", "kill:a:1-2", "stop:a:1-2", "starve:a:1-2:0", "pause:1-2"]
+        {
             assert!(text.parse::<Fault>().is_err(), "{text}");
         }
     }

@@ -14,7 +14,7 @@ use super::run::Participant;
 use super::{Host, HostRecord, Phase, Role};
 use crate::Shard;
 use crate::check::save_history;
-use crate::load::{Generator, MAX_ACCOUNT_COUNT, Workload};
+use crate::load::{Generator, MAX_ACCOUNT_COUNT};
 use crate::report::Summary;
 
 /// The wrong passwords that this host's earlier runs had tested, in its state directory.
@@ -31,7 +31,7 @@ pub(super) fn run(participant: &mut Participant) -> Result<ExitCode> {
     let cluster_path = participant.cluster_directory.get_cluster_path();
     participant.end_phase(Phase::Start)?;
     if run.has_preload {
-        preload_accounts(&cluster_path, &run.workload, shard)?;
+        preload_accounts(participant, shard)?;
     }
     participant.end_phase(Phase::Preload)?;
 
@@ -69,14 +69,18 @@ pub(super) fn build_relay_url(relay: &Host) -> String {
 }
 
 /// Uses another process, so that the workload starts without the preload's memory and threads.
-fn preload_accounts(cluster_path: &Path, workload: &Workload, shard: Shard) -> Result<()> {
+fn preload_accounts(participant: &Participant, shard: Shard) -> Result<()> {
+    let workload = &participant.record.run.workload;
+    let cluster_path = participant.cluster_directory.get_cluster_path();
     let mut command = Command::new(std::env::current_exe()?);
     command.args(["preload", "--bulk", "--cluster"]).arg(cluster_path).args([
         format!("--accounts={}", workload.account_count),
         format!("--seed={}", workload.seed),
         format!("--shard={shard}"),
     ]);
-    let status = command.status().context("cannot run the preload")?;
+    let mut child = command.spawn().context("cannot run the preload")?;
+    participant.process_ids.lock().push(child.id());
+    let status = child.wait()?;
     ensure!(status.success(), "the preload failed ({status}); its standard error has the cause");
     Ok(())
 }
@@ -113,6 +117,7 @@ mod tests {
     use splitpass_protocol::cluster::Settings;
 
     use super::*;
+    use crate::load::Workload;
     use crate::report::Report;
 
     #[test]

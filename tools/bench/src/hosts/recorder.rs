@@ -9,11 +9,13 @@
 //! | `memory.own`, `memory.available` | Bytes, as gauges. The first is anonymous memory. |
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::Result;
+use parking_lot::Mutex;
 
 use super::{TimeSeries, get_unix_time_ms};
 
@@ -26,16 +28,20 @@ pub(super) struct Recorder {
 }
 
 impl Recorder {
-    /// Records the machine. Only Linux has the counters.
-    pub(super) fn start_for_machine() -> Result<Self> {
+    /// Records the machine, and the processes that `process_ids` lists then. Only Linux has the counters.
+    pub(super) fn start_for_machine(process_ids: Arc<Mutex<Vec<u32>>>) -> Result<Self> {
         #[cfg(target_os = "linux")]
         {
             let mut threads = linux::ThreadTimes::default();
-            linux::read_counters(&mut threads)?;
-            Self::start(move || linux::read_counters(&mut threads))
+            let mut read_values = move || linux::read_counters(&mut threads, &process_ids.lock());
+            read_values()?;
+            Self::start(read_values)
         }
         #[cfg(not(target_os = "linux"))]
-        Self::start(|| Ok(Vec::new()))
+        {
+            drop(process_ids);
+            Self::start(|| Ok(Vec::new()))
+        }
     }
 
     /// Records the metrics at `address`. A paused server has no samples.
@@ -97,7 +103,7 @@ mod linux {
         cpu_seconds_by_process: BTreeMap<i32, f64>,
     }
 
-    pub(super) fn read_counters(times: &mut ThreadTimes) -> Result<Values> {
+    pub(super) fn read_counters(times: &mut ThreadTimes, process_ids: &[u32]) -> Result<Values> {
         let mut values = BTreeMap::<String, f64>::new();
         let mut add = |name: &str, value: f64| *values.entry(name.to_owned()).or_default() += value;
 
@@ -109,15 +115,9 @@ mod linux {
         add("cpu.idle", convert_ticks(cpu.idle));
         add("memory.available", Meminfo::current()?.mem_available.unwrap_or(0) as f64);
 
-        let own_id = std::process::id() as i32;
-        for process in procfs::process::all_processes()?.flatten() {
-            let Ok(stat) = process.stat() else { continue };
-            if [stat.pid, stat.ppid].contains(&own_id) {
-                times
-                    .cpu_seconds_by_process
-                    .insert(stat.pid, convert_ticks(stat.utime + stat.stime));
-                add("memory.own", times.update_threads(&process).unwrap_or_default());
-            }
+        for process_id in process_ids {
+            // A child may have exited.
+            add("memory.own", times.update_process(*process_id as i32).unwrap_or_default());
         }
         add("own.cpu", times.cpu_seconds_by_process.values().sum());
         for (name, run_s, wait_s) in times.threads.values() {
@@ -161,8 +161,11 @@ mod linux {
     }
 
     impl ThreadTimes {
-        /// Returns the bytes of anonymous memory of `process`.
-        fn update_threads(&mut self, process: &Process) -> Result<f64> {
+        /// Returns the bytes of anonymous memory of the process.
+        fn update_process(&mut self, process_id: i32) -> Result<f64> {
+            let process = Process::new(process_id)?;
+            let stat = process.stat()?;
+            self.cpu_seconds_by_process.insert(process_id, convert_ticks(stat.utime + stat.stime));
             let read_thread = |task: Task| {
                 let (name, times) = (task.stat().ok()?.comm, task.schedstat().ok()?);
                 let name = name.trim_end_matches(|it: char| it.is_ascii_digit() || it == '-');

@@ -4,9 +4,11 @@ use std::fs::File;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use splitpass_protocol::OperatorIndex;
 use splitpass_setup::development::DevelopmentDirectory;
 use splitpass_setup::files::{Access, read_cluster, write_file};
@@ -50,9 +52,9 @@ pub struct Arguments {
     /// Hosts or roles that take no part. The plan's relays take part only with `--transport relay`.
     #[arg(long, value_name = "TARGET", value_delimiter = ',')]
     without: Vec<String>,
-    /// pause:TARGETS:START-END, starve:TARGETS:START-END or kill:TARGETS:START, in seconds.
+    /// `pause:TARGETS:START-END`, `starve:TARGETS:START-END[:PERCENT]` or `kill:TARGETS:START`, in seconds.
     ///
-    /// TARGETS are comma-separated hosts or roles. A starved process runs a fifth of the time.
+    /// TARGETS are comma-separated hosts or roles. A starved process runs PERCENT of the time, by default 20.
     #[arg(long, value_name = "FAULT")]
     fault: Vec<Fault>,
     /// Keys that replace those of node.toml in this run, such as 'worker_threads = 3'.
@@ -78,6 +80,8 @@ pub(super) struct Participant {
     pub(super) state_directory: PathBuf,
     /// This host's copy of the cluster's files.
     pub(super) cluster_directory: DevelopmentDirectory,
+    /// This process and its children, whose CPU time is recorded.
+    pub(super) process_ids: Arc<Mutex<Vec<u32>>>,
     barrier: Barrier,
     phase_start: Instant,
 }
@@ -121,9 +125,10 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
         record: HostRecord::new(run, host.clone()),
         cluster_directory: get_cluster_directory(&state_directory),
         state_directory,
+        process_ids: Arc::new(Mutex::new(vec![std::process::id()])),
         phase_start: Instant::now(),
     };
-    let recorder = Recorder::start_for_machine()?;
+    let recorder = Recorder::start_for_machine(Arc::clone(&participant.process_ids))?;
     let result = participant.copy_cluster(&arguments.plan).and_then(|_lock| {
         participant.end_phase(Phase::Join)?;
         let log_path = arguments.output.join(format!("{output_prefix}.log"));

@@ -30,6 +30,7 @@ pub(super) fn run(
 ) -> Result<ExitCode> {
     let metrics_port = participant.record.host.address.port() + METRICS_PORT_OFFSET;
     let mut process = start_process(participant, arguments, node, metrics_port)?;
+    participant.process_ids.lock().push(process.get_id());
     let recorder =
         Recorder::start_for_metrics(SocketAddr::from((Ipv4Addr::LOCALHOST, metrics_port)))?;
     let result = supervise_process(participant, &mut process);

@@ -33,6 +33,8 @@ use crate::AccountSet;
 const AUDIENCE: &str = "splitpass-bench";
 /// How long a stuffing attempt waits. It ends before the first retransmission, as a bot's would.
 const STUFFING_TIMEOUT: Duration = Duration::from_millis(200);
+/// The same with time for a new connection.
+const RELAYED_STUFFING_TIMEOUT: Duration = Duration::from_millis(700);
 
 /// The clients of one generator, and the application that accepts their sessions.
 pub(super) struct Driver {
@@ -48,6 +50,7 @@ pub(super) struct Driver {
     guesser: Guesser,
     /// One for each source address.
     stuffers: Vec<Guesser>,
+    stuffing_timeout: Duration,
     native: Arc<dyn Platform>,
     application_key: ExchangeKey,
 }
@@ -120,11 +123,17 @@ impl Driver {
                 },
             )
         };
-        let wrap_platform =
-            |source: &_| meter::wrap_platform(factory.emulator.wrap_platform(source));
-        let create_guesser = |source| Guesser::new(Arc::clone(cluster), wrap_platform(source));
+        let create_guesser =
+            |source| Guesser::new(Arc::clone(cluster), factory.wrap_platform(source));
+        let stuffing_relay =
+            factory.config.relay.as_ref().filter(|_| workload.transport == Some(Transport::Relay));
+        let create_stuffer = |source| match stuffing_relay {
+            Some(url) => create_guesser(source).with_relay(url.clone()),
+            None => create_guesser(source),
+        };
         let session_checker = (workload.session_check_rate > 0.0).then(|| {
-            let platform = wrap_platform(&create_platform(Connections::Reused, max_socket_count));
+            let platform =
+                factory.wrap_platform(&create_platform(Connections::Reused, max_socket_count));
             let config = ClientConfig { timeout, ..ClientConfig::default() };
             SessionChecker::new(Client::new(Arc::clone(cluster), platform, config))
         });
@@ -136,7 +145,8 @@ impl Driver {
             session_checker,
             connections: workload.connections,
             cleanups: TaskTracker::new(),
-            stuffers: sources.iter().map(create_guesser).collect(),
+            stuffers: sources.iter().map(create_stuffer).collect(),
+            stuffing_timeout: stuffing_relay.map_or(STUFFING_TIMEOUT, |_| RELAYED_STUFFING_TIMEOUT),
             guesser: create_guesser(&native),
             factory,
             native,
@@ -273,7 +283,8 @@ impl Driver {
         let mut guess = (stuffer.prepare_guess(&user.get_username(), "stuffed password"))
             .expect("the username and the password are valid");
         let replies = guess.request_evaluations(&OperatorIndex::ALL);
-        let replies = tokio::time::timeout(STUFFING_TIMEOUT, replies).await.unwrap_or_default();
+        let replies =
+            tokio::time::timeout(self.stuffing_timeout, replies).await.unwrap_or_default();
         replies.iter().flatten().count() >= THRESHOLD
     }
 
@@ -320,14 +331,19 @@ impl Driver {
 }
 
 impl ClientFactory {
-    /// Returns a client with no saved state, behind the emulated network and the choice of relays.
+    /// Returns a client with no saved state.
     fn create_client(&self, platform: &Arc<dyn Platform>) -> Client {
+        let platform = self.wrap_platform(platform);
+        Client::new(Arc::clone(&self.cluster), platform, self.config.clone()).with_storage(None)
+    }
+
+    /// Adds the emulated network, the choice of relays and the meter.
+    fn wrap_platform(&self, platform: &Arc<dyn Platform>) -> Arc<dyn Platform> {
         let mut platform = self.emulator.wrap_platform(platform);
         if let Some(balancer) = &self.balancer {
             platform = Arc::new(HookedPlatform { inner: platform, hooks: balancer.clone() });
         }
-        let platform = meter::wrap_platform(platform);
-        Client::new(Arc::clone(&self.cluster), platform, self.config.clone()).with_storage(None)
+        meter::wrap_platform(platform)
     }
 }
 

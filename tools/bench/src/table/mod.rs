@@ -32,6 +32,9 @@ pub struct Arguments {
     /// Also print the rate of every counter of the nodes and relays.
     #[arg(long)]
     metrics: bool,
+    /// Print only the JSON that `merge` prints.
+    #[arg(long)]
+    json: bool,
     #[command(flatten)]
     merge: merge::Options,
 }
@@ -52,6 +55,9 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
     let duration_s = records.duration_s;
     ensure!(seconds.end <= duration_s, "--seconds ends after the run's {duration_s} s");
     let summary = records.reports.summarize()?;
+    if arguments.json {
+        return summary.print(true);
+    }
 
     let RunDescription { name, hosts, faults, .. } = &records.run;
     let counts = hosts.iter().map(|host| host.role).dedup_with_count();

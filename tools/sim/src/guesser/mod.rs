@@ -59,6 +59,16 @@ impl Guesser {
         Self { cluster, platform, client }
     }
 
+    /// Returns this guesser with the relay at `url` as its only carrier.
+    #[must_use]
+    pub fn with_relay(self, url: String) -> Self {
+        let (relay, transport) = (Some(url), Some(Carrier::Relay));
+        let config =
+            ClientConfig { timeout: REQUEST_TIMEOUT, relay, transport, ..Default::default() };
+        let client = Client::new(Arc::clone(&self.cluster), Arc::clone(&self.platform), config);
+        Self { client, ..self }
+    }
+
     /// Blinds `password` and builds a start request with the current time. Sends nothing.
     pub fn prepare_guess(&self, username: &str, password: &str) -> Result<Guess, ClientError> {
         let (cluster_id, username) = (self.cluster.get_id(), Username::parse(username)?);
