@@ -46,6 +46,9 @@ pub struct ImportOptions {
     pub source: u64,
     /// What the hashes do not state themselves. Default: nothing.
     pub hashes: HashOptions,
+    /// The columns that count as absent. Any other that is unknown, or that holds a second factor or a
+    /// required action, rejects its row. Default: none.
+    pub ignored_columns: Vec<String>,
 }
 
 /// The number of rows with each result.
@@ -123,6 +126,7 @@ impl Default for ImportOptions {
             retry_timeout: Duration::from_secs(60),
             source: rand::random(),
             hashes: HashOptions::default(),
+            ignored_columns: Vec::new(),
         }
     }
 }
@@ -157,7 +161,8 @@ impl LegacyAccounts {
             commit_time: Instant::now(),
             summary: ImportSummary::default(),
         };
-        let reader = HashReader::new(input, importer.options.hashes.clone())?;
+        let ImportOptions { hashes, ignored_columns, .. } = importer.options.clone();
+        let reader = HashReader::new(input, hashes, ignored_columns)?;
         let result = importer.import_all(reader).await;
         let last_commit = importer.start_commit().await;
         result.and(last_commit).and(importer.finish_commit().await)?;

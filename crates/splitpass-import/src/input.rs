@@ -5,8 +5,9 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, Read};
+use std::time::SystemTime;
 
-use splitpass_rows::{Column, Row, RowReader};
+use splitpass_rows::{AccessRules, Column, Row, RowReader};
 
 use crate::hash::{LegacyHash, Parameters};
 use crate::{HashOptions, RowError};
@@ -30,8 +31,10 @@ pub(crate) struct HashReader<R> {
 }
 
 impl<R: Read> HashReader<R> {
-    pub fn new(input: R, options: HashOptions) -> io::Result<Self> {
-        let reader = RowReader::new(input, &[Column::Id, Column::Hash, Column::Salt])?;
+    pub fn new(input: R, options: HashOptions, ignored_columns: Vec<String>) -> io::Result<Self> {
+        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let rules = AccessRules { ignored_columns, unix_time };
+        let reader = RowReader::new(input, &[Column::Id, Column::Hash, Column::Salt], rules)?;
         Ok(Self { reader, options, queue: VecDeque::new(), truncated_lengths: BTreeSet::new() })
     }
 
@@ -52,7 +55,7 @@ impl<R: Read> HashReader<R> {
         Ok(Some(row))
     }
 
-    fn parse_row(&mut self, Row { lines, id, fields }: Row) -> HashRow {
+    fn parse_row(&mut self, Row { lines, id, fields, .. }: Row) -> HashRow {
         let hash = (fields.map_err(RowError::from))
             .and_then(|fields| LegacyHash::parse(&fields[1], &fields[2], &self.options));
         if let Err(RowError::TruncatedDigest(length)) = hash

@@ -3,12 +3,13 @@
 #![cfg(target_arch = "wasm32")]
 
 use std::io::{self, Read};
+use std::time::Duration;
 
-use js_sys::{Function, Uint8Array};
+use js_sys::{Date, Function, Uint8Array};
 use serde_json::json;
 use splitpass_protocol::cluster::{Cluster, ClusterDocument};
 use splitpass_protocol::encoding::decode;
-use splitpass_rows::{Column, Row, RowReader};
+use splitpass_rows::{AccessRules, User, UserRow};
 use wasm_bindgen::prelude::*;
 
 /// Returns the text of a `cluster.json` that is given in its binary encoding.
@@ -25,9 +26,9 @@ pub fn merge_cluster(pinned: &str, untrusted: &str) -> Result<String, JsError> {
     Ok(merged.unwrap_or(pinned).get_document().to_json())
 }
 
-/// Reads the columns `id`, `email`, `email_verified`, `disabled`, `enabled` and `lockout_end`.
+/// The rows of `import-users`.
 #[wasm_bindgen]
-pub struct UserReader(RowReader<CallbackInput>);
+pub struct UserReader(splitpass_rows::UserReader<CallbackInput>);
 
 struct CallbackInput(Function);
 
@@ -35,29 +36,29 @@ struct CallbackInput(Function);
 impl UserReader {
     /// `read(maxByteCount)` returns the input's next bytes, and none at its end.
     #[wasm_bindgen(constructor)]
-    pub fn new(read: Function) -> Result<Self, JsError> {
-        let columns = &[
-            Column::Id,
-            Column::Email,
-            Column::EmailVerified,
-            Column::Disabled,
-            Column::Enabled,
-            Column::LockoutEnd,
-        ];
-        Ok(Self(RowReader::new(CallbackInput(read), columns)?))
+    pub fn new(read: Function, ignored_columns: Vec<String>) -> Result<Self, JsError> {
+        let unix_time = Duration::from_secs_f64(Date::now() / 1000.0);
+        let rules = AccessRules { ignored_columns, unix_time };
+        Ok(Self(splitpass_rows::UserReader::new(CallbackInput(read), rules)?))
     }
 
-    /// Returns the JSON of `{line, fields}` or of `{line, error, id}`, and nothing at the end.
+    /// Returns the JSON of `{line, id}` with `user` or `error`, and nothing at the end.
     #[wasm_bindgen(js_name = readRow)]
     pub fn read_row(&mut self) -> Result<Option<String>, JsError> {
-        Ok(self.0.read_row()?.map(|Row { lines: [first, last], fields, id }| {
+        Ok(self.0.read_row()?.map(|UserRow { lines: [first, last], id, user }| {
             let line = if first == last { first.to_string() } else { format!("{first}-{last}") };
-            match fields {
-                Ok(fields) => json!({ "line": line, "fields": fields }).to_string(),
-                Err(error) => {
-                    json!({ "line": line, "error": error.to_string(), "id": id }).to_string()
+            let mut row = json!({ "line": line, "id": id.unwrap_or_default() });
+            match user {
+                Ok(User { email, is_email_verified, is_suspended, .. }) => {
+                    row["user"] = json!({
+                        "email": email,
+                        "is_email_verified": u8::from(is_email_verified),
+                        "is_suspended": u8::from(is_suspended),
+                    });
                 }
+                Err(error) => row["error"] = error.to_string().into(),
             }
+            row.to_string()
         }))
     }
 }

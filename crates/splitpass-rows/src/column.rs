@@ -15,20 +15,32 @@ pub enum Column {
     Email,
     /// Whether the user has confirmed the address. It may be absent.
     EmailVerified,
-    /// Whether the old system refuses the user's logins. It may be absent.
-    Disabled,
-    /// The opposite, as Keycloak states it. It may be absent.
-    Enabled,
-    /// The time until which ASP.NET Identity refuses them. It may be absent.
-    LockoutEnd,
 }
 
 /// The text of each requested column without the white space around it, or why the row has none.
 /// An absent column is empty.
 pub type Fields = Result<Vec<String>, FormatError>;
 
-/// Each requested column with its text or its error, or why the row has no columns at all.
-pub(crate) type Cells = Result<Vec<(Column, Result<String, FormatError>)>, FormatError>;
+/// A row before the decision about its user's access.
+pub(crate) struct RawRow {
+    pub lines: [u64; 2],
+    /// The error is why the row has no columns at all.
+    pub cells: Result<Cells, FormatError>,
+}
+
+pub(crate) struct Cells {
+    /// Each requested column with its text or its error.
+    pub selected: Vec<(Column, Result<String, FormatError>)>,
+    /// The name and the text of every column.
+    pub members: Vec<(String, String)>,
+}
+
+impl RawRow {
+    /// Returns whether every requested column is readable.
+    pub fn is_complete(&self) -> bool {
+        self.cells.as_ref().is_ok_and(|cells| cells.selected.iter().all(|cell| cell.1.is_ok()))
+    }
+}
 
 impl Column {
     /// Returns the name in the guides.
@@ -76,9 +88,6 @@ impl Column {
             Self::Salt => &["salt"],
             Self::Email => &["email"],
             Self::EmailVerified => &["email_verified", "email_confirmed"],
-            Self::Disabled => &["disabled"],
-            Self::Enabled => &["enabled"],
-            Self::LockoutEnd => &["lockout_end", "LockoutEndDateUtc"],
         }
     }
 }

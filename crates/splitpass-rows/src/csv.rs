@@ -4,9 +4,9 @@ use std::io::{self, BufRead};
 
 use csv_core::{ReadFieldResult, Reader, ReaderBuilder};
 
-use crate::column::{Cells, has_hash};
+use crate::column::{Cells, RawRow, has_hash};
 use crate::source::Source;
-use crate::{Column, FormatError, MAX_ROW_BYTES, Row, firebase};
+use crate::{Column, FormatError, MAX_ROW_BYTES, firebase};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The header and the titles or comments above it.
@@ -52,14 +52,19 @@ impl CsvReader {
         Ok(readers.into_iter().min_by_key(|reader| reader.header.line))
     }
 
-    pub fn read_row(&mut self, source: &mut Source<impl BufRead>) -> io::Result<Option<Row>> {
+    /// Returns the names of the columns that have one.
+    pub fn list_names(&self) -> impl Iterator<Item = &str> {
+        self.header.names.iter().map(|name| unquote(name).trim()).filter(|name| !name.is_empty())
+    }
+
+    pub fn read_row(&mut self, source: &mut Source<impl BufRead>) -> io::Result<Option<RawRow>> {
         while let Some(Record { lines, fields }) = read_record(&mut self.parser, source)? {
-            let fields = match fields {
+            let cells = match fields {
                 None => Err(FormatError::TooLong),
                 Some(fields) if self.is_ignored(lines, &fields) => continue,
                 Some(fields) => self.select_fields(fields),
             };
-            return Ok(Some(Row::new(lines, fields)));
+            return Ok(Some(RawRow { lines, cells }));
         }
         Ok(None)
     }
@@ -82,7 +87,7 @@ impl CsvReader {
                 && words.any(|word| word.contains('@') || word.len() >= MIN_HASH_BYTES))
     }
 
-    fn select_fields(&self, mut fields: Vec<String>) -> Cells {
+    fn select_fields(&self, mut fields: Vec<String>) -> Result<Cells, FormatError> {
         let Header { ref names, ref columns, hash_index, .. } = self.header;
         // Such a field has probably absorbed the following rows. Reading them as rows instead would
         // let a user's own text, such as a name, add a row.
@@ -120,7 +125,17 @@ impl CsvReader {
                 false => Ok(text),
             }
         };
-        Ok(columns.iter().map(|it| (it.0, get_text(it))).collect())
+        let selected = columns.iter().map(|it| (it.0, get_text(it))).collect();
+        // A column without a name is called by its number, once it has a value.
+        let members =
+            names.iter().zip(&fields).zip(1..).filter_map(|((name, field), number)| {
+                match (unquote(name).trim(), unquote(field).trim()) {
+                    ("", "") => None,
+                    ("", text) => Some((format!("#{number}"), text.to_owned())),
+                    (name, text) => Some((name.to_owned(), text.to_owned())),
+                }
+            });
+        Ok(Cells { selected, members: members.collect() })
     }
 }
 

@@ -6,8 +6,9 @@ use std::io::{self, BufRead, Read};
 use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 
+use crate::column::RawRow;
 use crate::source::Source;
-use crate::{Column, FormatError, MAX_ROW_BYTES, Row, json};
+use crate::{Column, FormatError, MAX_ROW_BYTES, json};
 
 const SEPARATORS: &[u8] = b" \t\r\n,:";
 const NUMBER_BYTES: &[u8] = b"0123456789+-.eE";
@@ -27,7 +28,7 @@ struct Recorder<'a, R>(&'a mut Source<R>, Vec<u8>);
 /// Returns whether `start`, which begins with a bracket, is no first line of JSON Lines or CSV.
 pub(crate) fn is_document(start: &[u8], columns: &[Column], root: Root) -> io::Result<bool> {
     let is_row =
-        json::read_row(&mut Source::new(start), columns)?.is_some_and(|it| it.fields.is_ok());
+        json::read_row(&mut Source::new(start), columns)?.is_some_and(|it| it.is_complete());
     // In a realm's export, `users` may begin after `start`.
     let is_indented = start.trim_ascii_start().starts_with(b"{\n")
         || start.trim_ascii_start().starts_with(b"{\r");
@@ -54,7 +55,7 @@ pub(crate) fn read_row(
     source: &mut Source<impl BufRead>,
     columns: &[Column],
     root: Root,
-) -> io::Result<Option<Row>> {
+) -> io::Result<Option<RawRow>> {
     loop {
         match source.skip_bytes(SEPARATORS)? {
             Some(b'{') => break,
@@ -70,11 +71,11 @@ pub(crate) fn read_row(
     let result = IgnoredAny::deserialize(&mut serde_json::Deserializer::from_reader(&mut recorder));
     let Recorder(source, bytes) = recorder;
     result.map_err(|error| convert_error(error, source.line))?;
-    let fields = match bytes.len() > MAX_ROW_BYTES {
+    let cells = match bytes.len() > MAX_ROW_BYTES {
         true => Err(FormatError::TooLong),
         false => json::parse_fields(&String::from_utf8_lossy(&bytes), columns),
     };
-    Ok(Some(Row::new([first_line, source.line], fields)))
+    Ok(Some(RawRow { lines: [first_line, source.line], cells }))
 }
 
 /// Consumes the root's members up to the start of an array of users. Returns `false` if none follows.

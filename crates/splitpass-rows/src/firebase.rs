@@ -1,7 +1,7 @@
 //! The CSV of `firebase auth:export`, which has no header and leaves commas in URLs and quotation
 //! marks in claims unescaped. So only its first columns have fixed indices.
 
-use crate::{Column, FormatError};
+use crate::FormatError;
 
 const NAMES: [&str; 5] = ["localId", "email", "emailVerified", "passwordHash", "salt"];
 const MIN_FIELD_COUNT: usize = 25;
@@ -15,7 +15,7 @@ pub(crate) fn is_row(fields: &[String]) -> bool {
 
 /// Returns the names of the fields that [`align_fields`] returns.
 pub(crate) fn list_names() -> Vec<String> {
-    pad_fields(NAMES.into_iter().chain([Column::Disabled.get_name()]).map(String::from).collect())
+    pad_fields(NAMES.into_iter().chain(["disabled"]).map(String::from).collect())
 }
 
 /// Returns the fixed columns of a row, and then whether the user is disabled.

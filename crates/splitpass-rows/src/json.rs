@@ -7,9 +7,9 @@ use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 
-use crate::column::Cells;
+use crate::column::{Cells, RawRow};
 use crate::source::{LINE_ENDS, Source};
-use crate::{Column, FormatError, MAX_ROW_BYTES, Row, keycloak};
+use crate::{Column, FormatError, MAX_ROW_BYTES, keycloak};
 
 /// An object's members. Unlike a map, it keeps repeated names.
 #[derive(Default)]
@@ -18,7 +18,7 @@ pub(crate) struct Members(Vec<(String, Value)>);
 pub(crate) fn read_row(
     source: &mut Source<impl BufRead>,
     columns: &[Column],
-) -> io::Result<Option<Row>> {
+) -> io::Result<Option<RawRow>> {
     while let Some(line) = source.find_next_line()? {
         let mut bytes = Vec::new();
         loop {
@@ -32,12 +32,12 @@ pub(crate) fn read_row(
         }
         // Concatenated files have a byte-order mark each.
         let text = String::from_utf8_lossy(&bytes);
-        let fields = match text.trim_start_matches('\u{feff}') {
+        let cells = match text.trim_start_matches('\u{feff}') {
             _ if bytes.len() > MAX_ROW_BYTES => Err(FormatError::TooLong),
             text if text.trim().is_empty() => continue,
             text => parse_fields(text, columns),
         };
-        return Ok(Some(Row::new([line; 2], fields)));
+        return Ok(Some(RawRow { lines: [line; 2], cells }));
     }
     Ok(None)
 }
@@ -46,39 +46,51 @@ pub(crate) fn read_row(
 pub(crate) fn has_row(start: &[u8], columns: &[Column]) -> io::Result<bool> {
     let mut source = Source::new(start);
     while let Some(row) = read_row(&mut source, columns)? {
-        if row.fields.is_ok() {
+        if row.is_complete() {
             return Ok(true);
         }
     }
     Ok(false)
 }
 
-pub(crate) fn parse_fields(text: &str, columns: &[Column]) -> Cells {
+pub(crate) fn parse_fields(text: &str, columns: &[Column]) -> Result<Cells, FormatError> {
     let members: Members =
         serde_json::from_str(text).map_err(|error| FormatError::Json(error.column()))?;
     let get_text = |column: Column| column.check_text(&members.get_text(column)?);
-    Ok(columns.iter().map(|column| (*column, get_text(*column))).collect())
+    let selected = columns.iter().map(|column| (*column, get_text(*column))).collect();
+    Ok(Cells { selected, members: members.into_texts() })
 }
 
 impl Members {
+    /// Returns the name and the text of every member.
+    fn into_texts(self) -> Vec<(String, String)> {
+        let (is_federated, mut texts) = (self.is_federated(), Vec::new());
+        for (name, value) in self.0 {
+            match (keycloak::list_conditions(&name, &value, is_federated), value) {
+                (Some(conditions), _) => texts.extend(conditions),
+                (None, Value::String(text)) => texts.push((name, text)),
+                (None, value) => texts.push((name, value.to_string())),
+            }
+        }
+        texts
+    }
+
+    fn is_federated(&self) -> bool {
+        (self.get_member_text(Column::Id))
+            .is_ok_and(|id| id.starts_with(keycloak::FEDERATED_ID_PREFIX))
+    }
+
     /// Returns the text of the column's member, or of Keycloak's attribute for it.
     fn get_text(&self, column: Column) -> Result<String, FormatError> {
         let text = self.get_member_text(column)?;
         let mut attributes = self.0.iter().filter(|it| it.0 == "attributes").map(|it| &it.1);
-        let is_federated = || {
-            self.get_member_text(Column::Id)
-                .is_ok_and(|id| id.starts_with(keycloak::FEDERATED_ID_PREFIX))
-        };
         let attribute = match column {
-            Column::Enabled => {
-                attributes.any(|it| keycloak::has_ban(it, is_federated())).then_some("false")
-            }
             // The attributes of a local user may be that user's own input.
-            Column::Email if text.is_empty() && is_federated() => {
+            Column::Email if text.is_empty() && self.is_federated() => {
                 attributes.find_map(|it| keycloak::get_attribute(it, "EMAIL"))
             }
             // `EMAIL_VERIFIED` does not apply to an address other than `EMAIL`.
-            Column::EmailVerified if text.is_empty() && is_federated() => {
+            Column::EmailVerified if text.is_empty() && self.is_federated() => {
                 let email = self.get_text(Column::Email)?;
                 attributes
                     .find(|it| keycloak::get_attribute(it, "EMAIL") == Some(&email))

@@ -1,4 +1,4 @@
-//! The `credentials` and `attributes` of a user in Keycloak's export of a realm.
+//! The `credentials`, `requiredActions` and `attributes` of a user in Keycloak's export of a realm.
 
 use serde_json::Value;
 
@@ -13,9 +13,39 @@ pub(crate) fn get_attribute<'a>(attributes: &'a Value, name: &str) -> Option<&'a
     }
 }
 
+/// Returns what the member `name` requires of a login, as names and texts for [`crate::AccessRules`].
+/// Returns `None` if the member has no structure of Keycloak's.
+pub(crate) fn list_conditions(
+    name: &str,
+    value: &Value,
+    is_federated: bool,
+) -> Option<Vec<(String, String)>> {
+    let build_condition =
+        |child: &str, is_true: bool| (format!("{name}.{child}"), is_true.to_string());
+    let describe_credential = |credential: &Value| match credential["type"].as_str() {
+        Some("password") => build_condition("temporary", credential["temporary"] == true),
+        Some(kind) => build_condition(kind, kind != "password-history"),
+        None => build_condition("unknown", true),
+    };
+    match name {
+        "attributes" => Some(vec![build_condition("ENABLED", !has_ban(value, is_federated))]),
+        "credentials" => Some(value.as_array()?.iter().map(describe_credential).collect()),
+        "requiredActions" => (value.as_array()?.iter())
+            .map(|action| Some(build_condition(action.as_str()?, true)))
+            .collect(),
+        // These repeat a credential, so the name that ignores it also ignores them.
+        "totp" => Some(vec![("credentials.otp".to_owned(), value.as_bool()?.to_string())]),
+        "disableableCredentialTypes" => (value.as_array()?.iter())
+            .filter(|kind| *kind != "password")
+            .map(|kind| Some((format!("credentials.{}", kind.as_str()?), true.to_string())))
+            .collect(),
+        _ => None,
+    }
+}
+
 /// Keycloak reads any `ENABLED` but `true` as false. Malformed `attributes` of a federated user may
 /// contain a ban, so they count as one.
-pub(crate) fn has_ban(attributes: &Value, is_federated: bool) -> bool {
+fn has_ban(attributes: &Value, is_federated: bool) -> bool {
     match attributes.get("ENABLED") {
         Some(_) => {
             !get_attribute(attributes, "ENABLED").is_some_and(|it| it.eq_ignore_ascii_case("true"))

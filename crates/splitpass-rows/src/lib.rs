@@ -1,22 +1,28 @@
-//! Reads an exported list of users in bounded memory, for `splitpass import` and, as WebAssembly, for
+//! Reads an exported list of users in bounded memory, for `splitpass import` and for
 //! the login service's `import-users`. `docs/guide/import.md` describes the formats.
 
+mod access;
 mod column;
 mod csv;
 mod document;
 mod firebase;
 mod json;
 mod keycloak;
+mod rules;
 mod source;
 #[cfg(test)]
 mod tests;
+mod users;
+mod values;
 
 use std::io::{self, BufReader, Chain, Cursor, Read};
 
+pub use access::AccessRules;
 pub use column::{Column, Fields};
 use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
+pub use users::{User, UserReader, UserRow};
 
-use self::column::Cells;
+use self::column::{Cells, RawRow};
 use self::csv::CsvReader;
 use self::document::Root;
 use self::source::Source;
@@ -31,8 +37,10 @@ type DecodedInput<R> = Chain<Cursor<Vec<u8>>, DecodeReaderBytes<R, Vec<u8>>>;
 pub struct Row {
     /// The first and the last line, counted from 1.
     pub lines: [u64; 2],
-    /// The requested columns, in their order.
+    /// The requested columns, in their order. The error may also be about any other column.
     pub fields: Fields,
+    /// Whether the old system refuses the user's logins.
+    pub is_suspended: bool,
     /// [`Column::Id`], even if another column has an error. Only the first row with an id counts,
     /// so that readers of different columns never combine two users.
     pub id: Option<String>,
@@ -43,9 +51,11 @@ pub struct RowReader<R> {
     source: Source<BufReader<DecodedInput<R>>>,
     columns: &'static [Column],
     format: Format,
+    rules: AccessRules,
 }
 
-/// Why a row has no fields. No variant quotes a field, because any field may be a hash.
+/// Why a row has no fields. A variant may quote a column's name, but never a field, because any
+/// field may be a hash.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 #[expect(missing_docs, reason = "each message describes its variant")]
@@ -78,6 +88,27 @@ pub enum FormatError {
     Credentials,
     #[error("the row does not have the columns of `firebase auth:export`; export JSON")]
     FirebaseColumns,
+    #[error(
+        "an unknown column may hold a ban or a second factor; if these do not, pass \
+         --ignore-columns '{0}'"
+    )]
+    UnknownColumns(String),
+    #[error("`{0}` must be true or false, yes or no, 1 or 0, or empty")]
+    Boolean(String),
+    #[error("`{0}` is no date, or an ambiguous one; export it like 2030-12-31")]
+    Date(String),
+    #[error("`{0}` is no known status; export it as `active` or `disabled`")]
+    Status(String),
+    #[error(
+        "`{0}` is a second factor, which cannot be imported; to let the password alone log this \
+         user in, pass --ignore-columns '{0}'"
+    )]
+    SecondFactor(String),
+    #[error(
+        "`{0}` requires a step at the next login, which cannot be imported; to let this user log \
+         in without it, pass --ignore-columns '{0}'"
+    )]
+    RequiredAction(String),
 }
 
 enum Format {
@@ -90,32 +121,46 @@ enum Format {
 }
 
 impl Row {
-    fn new(lines: [u64; 2], cells: Cells) -> Self {
-        let id = cells.iter().flatten().find(|cell| cell.0 == Column::Id);
+    fn new(RawRow { lines, cells }: RawRow, rules: &AccessRules) -> Self {
+        let id = cells.iter().flat_map(|it| &it.selected).find(|cell| cell.0 == Column::Id);
         let id = id.and_then(|cell| cell.1.clone().ok());
-        Self { lines, id, fields: cells.and_then(|it| it.into_iter().map(|it| it.1).collect()) }
+        let mut is_suspended = false;
+        let fields = cells.and_then(|Cells { selected, members }| {
+            let fields = selected.into_iter().map(|cell| cell.1).collect::<Fields>()?;
+            is_suspended = rules.check_members(&members)?;
+            Ok(fields)
+        });
+        Self { lines, id, fields, is_suspended }
     }
 }
 
 impl<R: Read> RowReader<R> {
     /// Determines the format from the start of `input`, which is UTF-8 unless a byte-order mark
-    /// names UTF-16.
-    pub fn new(input: R, columns: &'static [Column]) -> io::Result<Self> {
+    /// names UTF-16. Fails if a CSV header has a column that `rules` neither knows nor ignores.
+    pub fn new(input: R, columns: &'static [Column], rules: AccessRules) -> io::Result<Self> {
         let mut input =
             DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
         let mut start = Vec::new();
         input.by_ref().take(MAX_ROW_BYTES as u64).read_to_end(&mut start)?;
         let format = detect_format(&start, columns)?;
         let mut source = Source::new(BufReader::new(Cursor::new(start).chain(input)));
-        if let Format::Document(root) = format {
-            document::enter_users(&mut source, root)?;
+        match &format {
+            Format::Document(root) => document::enter_users(&mut source, *root)?,
+            Format::Csv(reader) => {
+                rules.check_names(reader.list_names()).map_err(io::Error::other)?
+            }
+            Format::JsonLines | Format::Finished => {}
         }
-        Ok(Self { source, columns, format })
+        Ok(Self { source, columns, format, rules })
     }
 
     /// Returns the next row, or `None` at the end. After an error, the remaining rows are unknown.
     pub fn read_row(&mut self) -> io::Result<Option<Row>> {
-        let Self { source, columns, format } = self;
+        Ok(self.read_raw_row()?.map(|row| Row::new(row, &self.rules)))
+    }
+
+    fn read_raw_row(&mut self) -> io::Result<Option<RawRow>> {
+        let Self { source, columns, format, .. } = self;
         match format {
             Format::Csv(reader) => reader.read_row(source),
             Format::JsonLines => json::read_row(source, columns),

@@ -55,6 +55,10 @@ pub struct ImportArguments {
     /// The password hash parameters of a Firebase project, as its console shows them
     #[arg(long, value_name = "FILE")]
     firebase_hash_config: Option<PathBuf>,
+    /// Treat these columns as absent. Otherwise an unknown column, a second factor or a required
+    /// action rejects its rows
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    ignore_columns: Vec<String>,
     /// Print the counts as one JSON object
     #[arg(long)]
     json: bool,
@@ -86,7 +90,8 @@ pub fn run(arguments: ImportArguments) -> Result<()> {
     let firebase =
         arguments.firebase_hash_config.as_deref().map(read_firebase_config).transpose()?;
     let hashes = HashOptions { digest_lengths: arguments.digest_length.clone(), firebase };
-    let mut options = ImportOptions { concurrency, hashes, ..Default::default() };
+    let ignored_columns = arguments.ignore_columns.clone();
+    let mut options = ImportOptions { concurrency, hashes, ignored_columns, ..Default::default() };
     let (metadata, bar) = (input.metadata()?, ProgressBar::no_length());
     if metadata.is_file() {
         let identity = [metadata.ino(), metadata.size()].map(u64::to_le_bytes);

@@ -3,7 +3,6 @@ import { closeSync, openSync, readSync } from "node:fs";
 import { Accounts, normalizeAddress } from "./accounts.js";
 import { type Config, readSecrets } from "./config.js";
 import { type Database, openDatabase } from "./database.js";
-import { FlagError, parseFlags } from "./import-flags.js";
 import { raiseDecoyFraction } from "./legacy.js";
 import { UserReader } from "./parsers.js";
 
@@ -14,11 +13,10 @@ const ID_PATTERN = /^[\x20-\x7e]{1,255}$/;
 interface Row {
   /** A number, or a range such as `2-4`. */
   line: string;
-  /** The columns `id`, `email`, `email_verified`, `disabled`, `enabled` and `lockout_end`. */
-  fields?: string[];
+  /** Also that of a row with an error in another column. */
+  id: string;
+  user?: Pick<Entry, "email" | "is_email_verified" | "is_suspended">;
   error?: string;
-  /** The id of a row with an error in another column. */
-  id?: string | null;
 }
 
 interface Entry {
@@ -34,7 +32,7 @@ interface Entry {
  * Adds the users of a CSV or JSON file with the columns `id` and `email`.
  * An id that exists or was deleted is left alone, so the import can be repeated.
  */
-export async function importUsers(config: Config, path: string) {
+export async function importUsers(config: Config, path: string, ignoredColumns: string[]) {
   const database = await openDatabase(config.database);
   const accounts = new Accounts(database, readSecrets(config.secretsFile).lookupKey);
   const counts = { added: 0, existing: 0, rejected: 0 };
@@ -87,34 +85,28 @@ export async function importUsers(config: Config, path: string) {
   }
 
   /** Returns the entry, or the reason for its rejection. */
-  function parseEntry({ line, fields = [], error }: Row): Entry | string {
-    const [id = "", address = "", ...flags] = fields;
-    const email = normalizeAddress(address);
-    if (error) return error;
+  function parseEntry({ line, id, user, error = "" }: Row): Entry | string {
+    if (!user) return error;
+    const email = normalizeAddress(user.email);
     if (!ID_PATTERN.test(id)) return "the id must have 1 to 255 ASCII characters";
     if (rejectedIds.has(id))
       return "an earlier row with this `id` was rejected, and may be another user's";
     if (!email) return "the column email holds no address";
-    try {
-      return { line, id, pseudonym: accounts.derivePseudonym(id), email, ...parseFlags(flags) };
-    } catch (error) {
-      if (error instanceof FlagError) return error.message;
-      throw error;
-    }
+    return { ...user, line, id, pseudonym: accounts.derivePseudonym(id), email };
   }
 
   /** Adds the first row of each id before the others, because its result decides about them. */
   async function addRows(rows: Row[]): Promise<void> {
     const [firstRows, laterRows] = [new Map<string, Row>(), new Array<Row>()];
     for (const row of rows) {
-      if (firstRows.has(getId(row))) laterRows.push(row);
-      else firstRows.set(getId(row), row);
+      if (firstRows.has(row.id)) laterRows.push(row);
+      else firstRows.set(row.id, row);
     }
     for (const group of [firstRows.values(), laterRows]) {
       const entries: Entry[] = [];
       for (const row of group) {
         const entry = parseEntry(row);
-        if (typeof entry === "string") reject({ line: row.line, id: getId(row) }, entry);
+        if (typeof entry === "string") reject(row, entry);
         else entries.push(entry);
       }
       if (entries.length > 0) await addBatch(entries);
@@ -123,7 +115,7 @@ export async function importUsers(config: Config, path: string) {
 
   try {
     const rows: Row[] = [];
-    for (const row of readRows(path)) {
+    for (const row of readRows(path, ignoredColumns)) {
       if (rows.push(row) < BATCH_SIZE) continue;
       await addRows(rows.splice(0));
       if (process.stderr.isTTY) process.stderr.write(`line ${row.line}\r`);
@@ -135,18 +127,14 @@ export async function importUsers(config: Config, path: string) {
   return counts;
 }
 
-function getId(row: Row): string {
-  return row.fields?.[0] ?? row.id ?? "";
-}
-
 /** Reads `path` with the parser of `splitpass import`, which is `crates/splitpass-rows`. */
-function* readRows(path: string): Generator<Row> {
+function* readRows(path: string, ignoredColumns: string[]): Generator<Row> {
   const descriptor = openSync(path, "r");
   try {
     const reader = new UserReader((maxByteCount: number) => {
       const buffer = Buffer.alloc(maxByteCount);
       return buffer.subarray(0, readSync(descriptor, buffer));
-    });
+    }, ignoredColumns);
     for (let json; (json = reader.readRow());) yield JSON.parse(json) as Row;
   } catch (error) {
     throw new Error(`cannot read ${path}: ${(error as Error).message}`);

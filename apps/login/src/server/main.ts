@@ -18,6 +18,7 @@ const USAGE = `Usage: splitpass-login COMMAND [--config FILE]
   set-address OLD NEW      Change the address of a user who has lost the mailbox
 
   --config FILE            Default: login.json
+  --ignore-columns NAMES   Let import-users treat these columns as absent
   --json                   Print the result of a command for one account as JSON`;
 
 const SUPPORT_OPERAND_COUNTS: Record<SupportCommand, number> = {
@@ -34,6 +35,7 @@ async function runCommand(): Promise<number> {
     options: {
       config: { type: "string", default: "login.json" },
       help: { type: "boolean" },
+      "ignore-columns": { type: "string", multiple: true, default: [] },
       json: { type: "boolean" },
     },
   });
@@ -70,7 +72,9 @@ async function runCommand(): Promise<number> {
   }
   if (isCommand("import-users", 1)) {
     const { importUsers } = await import("./import-users.js");
-    const { added, existing, rejected } = await importUsers(readConfig(values.config), first);
+    const ignoredColumns = values["ignore-columns"].flatMap((names) => names.split(","));
+    const config = readConfig(values.config);
+    const { added, existing, rejected } = await importUsers(config, first, ignoredColumns);
     console.log(`${added} added, ${existing} already present, ${rejected} rejected`);
     return rejected > 0 ? 1 : 0;
   }

@@ -140,6 +140,10 @@ fn exports_of_other_systems_are_imported_as_they_are() {
     let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../splitpass-import/tests/data");
     let mut command = provider.build_import_command(&format!("{directory}/firebase.json"));
     run_command(&mut command, "").assert_error("line 2 to line 9: `hash` names no algorithm");
+    let mut command = provider.build_import_command(&format!("{directory}/keycloak.json"));
+    run_command(&mut command, "").assert_error("line 20: `credentials.otp` is a second factor");
+    provider.check_password("keycloak-1", PASSWORD, &[]).assert_result("invalid_credentials");
+    let provider = Provider::start();
     for (name, ids, password) in [
         ("firebase.json", &["firebase-1"][..], "user1password"),
         ("firebase.csv", &["firebase-2"], "user1password"),
@@ -148,6 +152,7 @@ fn exports_of_other_systems_are_imported_as_they_are() {
     ] {
         let mut command = provider.build_import_command(&format!("{directory}/{name}"));
         command.arg(format!("--firebase-hash-config={directory}/firebase-hash-config.txt"));
+        command.arg("--ignore-columns=credentials.otp");
         let output = run_command(&mut command, "").assert_success();
         assert_eq!(output.parse_json(), build_summary([ids.len(), 0, 0, 0]));
         for id in ids {

@@ -1,3 +1,7 @@
+mod access;
+
+use std::time::Duration;
+
 use proptest::prelude::*;
 
 use super::*;
@@ -5,13 +9,21 @@ use super::*;
 const COLUMNS: &[Column] = &[Column::Id, Column::Hash];
 const HASH: &str = "$argon2id$v=19$m=8,t=1,p=1$salt$digest";
 
+/// 2027-01-15 08:00:00 UTC
+const UNIX_TIME: Duration = Duration::from_secs(1_800_000_000);
+
+fn build_rules(ignored_columns: &[&str]) -> AccessRules {
+    let ignored_columns = ignored_columns.iter().map(ToString::to_string).collect();
+    AccessRules { ignored_columns, unix_time: UNIX_TIME }
+}
+
 /// `#` in `text` stands for [`HASH`].
 fn read_rows(text: &str) -> Vec<([u64; 2], Fields)> {
     read_bytes(text.replace('#', HASH).as_bytes()).expect("the format is known")
 }
 
 fn read_bytes(bytes: &[u8]) -> io::Result<Vec<([u64; 2], Fields)>> {
-    let mut reader = RowReader::new(bytes, COLUMNS)?;
+    let mut reader = RowReader::new(bytes, COLUMNS, build_rules(&["x"]))?;
     let rows = std::iter::from_fn(|| reader.read_row().transpose());
     rows.map(|row| row.map(|row| (row.lines, row.fields))).collect()
 }
@@ -166,32 +178,30 @@ fn every_array_of_users_in_a_document_is_read() {
     assert_eq!(rows, [([2, 2], Err(FormatError::Credentials))]);
 }
 
-/// Reads `email`, `email_verified` and `enabled` of a Keycloak user with `members`.
-fn read_keycloak_user(id: &str, members: &str) -> Fields {
+fn read_keycloak_user(id: &str, members: &str) -> Result<User, FormatError> {
     let text = format!(r#"{{"federatedUsers":[{{"id":"{id}",{members}}}]}}"#);
-    let columns = &[Column::Email, Column::EmailVerified, Column::Enabled];
-    let mut reader = RowReader::new(text.as_bytes(), columns).expect("opens");
-    reader.read_row().expect("reads").expect("has a row").fields
+    let mut reader = UserReader::new(text.as_bytes(), build_rules(&[])).expect("opens");
+    reader.read_row().expect("reads").expect("has a row").user
 }
 
 #[test]
 fn federated_users_keep_their_ban() {
     for (members, expected) in [
-        (r#""attributes":{"ENABLED":["false"]}"#, "false"),
-        (r#""enabled":true,"attributes":{"ENABLED":["false"]}"#, "false"),
-        (r#""enabled":false,"attributes":{"ENABLED":["true"]}"#, "false"),
-        (r#""attributes":{},"attributes":{"ENABLED":["false"]}"#, "false"),
-        (r#""attributes":{"ENABLED":["true","false"]}"#, "false"),
-        (r#""attributes":{"ENABLED":["yes"]}"#, "false"),
-        (r#""attributes":{"ENABLED":[""]}"#, "false"),
-        (r#""attributes":{"ENABLED":false}"#, "false"),
-        (r#""attributes":"{ENABLED=[false]}""#, "false"),
-        (r#""attributes":{"ENABLED":["TRUE"]}"#, ""),
-        (r#""attributes":{}"#, ""),
-        (r#""attributes":null"#, ""),
+        (r#""attributes":{"ENABLED":["false"]}"#, true),
+        (r#""enabled":true,"attributes":{"ENABLED":["false"]}"#, true),
+        (r#""enabled":false,"attributes":{"ENABLED":["true"]}"#, true),
+        (r#""attributes":{},"attributes":{"ENABLED":["false"]}"#, true),
+        (r#""attributes":{"ENABLED":["true","false"]}"#, true),
+        (r#""attributes":{"ENABLED":["yes"]}"#, true),
+        (r#""attributes":{"ENABLED":[""]}"#, true),
+        (r#""attributes":{"ENABLED":false}"#, true),
+        (r#""attributes":"{ENABLED=[false]}""#, true),
+        (r#""attributes":{"ENABLED":["TRUE"]}"#, false),
+        (r#""attributes":{}"#, false),
+        (r#""attributes":null"#, false),
     ] {
-        let fields = read_keycloak_user("f:1:2", &format!(r#""email":"a@b.c",{members}"#));
-        assert_eq!(fields.expect("is valid")[2], expected, "{members}");
+        let user = read_keycloak_user("f:1:2", &format!(r#""email":"a@b.c",{members}"#));
+        assert_eq!(user.expect("is valid").is_suspended, expected, "{members}");
     }
 }
 
@@ -199,14 +209,16 @@ fn federated_users_keep_their_ban() {
 fn federated_users_keep_their_address_and_its_verification() {
     let attributes = r#""attributes":{"EMAIL":["a@b.c"],"EMAIL_VERIFIED":["true"]}"#;
     for (members, expected) in [
-        ("", ["a@b.c", "true", ""]),
-        (r#""email":null,"#, ["a@b.c", "true", ""]),
-        (r#""email":"a@b.c","#, ["a@b.c", "true", ""]),
-        (r#""email":"other@b.c","#, ["other@b.c", "", ""]),
-        (r#""emailVerified":false,"#, ["a@b.c", "false", ""]),
+        ("", ("a@b.c", true)),
+        (r#""email":null,"#, ("a@b.c", true)),
+        (r#""email":"a@b.c","#, ("a@b.c", true)),
+        (r#""email":"other@b.c","#, ("other@b.c", false)),
+        (r#""emailVerified":false,"#, ("a@b.c", false)),
     ] {
-        let fields = read_keycloak_user("f:1:2", &format!("{members}{attributes}"));
-        assert_eq!(fields.expect("is valid"), expected, "{members}");
+        let user = read_keycloak_user("f:1:2", &format!("{members}{attributes}"));
+        let user = user.expect("is valid");
+        assert!(!user.is_suspended);
+        assert_eq!((&*user.email, user.is_email_verified), expected, "{members}");
     }
     // The attributes of a local user may be that user's own input.
     assert_eq!(read_keycloak_user("1", attributes), Err(FormatError::Missing("email")));
@@ -240,10 +252,14 @@ fn firebase_users_keep_their_ban_whatever_their_own_text() {
         ]
         .concat();
         let mut reader =
-            RowReader::new(text.as_bytes(), &[Column::Id, Column::Disabled]).expect("opens");
+            RowReader::new(text.as_bytes(), &[Column::Id], build_rules(&[])).expect("opens");
         for (id, is_disabled) in [("1", true), ("2", false), ("3", false)] {
-            let fields = reader.read_row().expect("reads").expect("a row").fields.expect(&text);
-            assert_eq!((&*fields[0], fields[1] == "true"), (id, is_disabled), "{text}");
+            let row = reader.read_row().expect("reads").expect("a row");
+            assert_eq!(
+                (&*row.fields.expect(&text)[0], row.is_suspended),
+                (id, is_disabled),
+                "{text}"
+            );
         }
     }
 }
@@ -251,8 +267,11 @@ fn firebase_users_keep_their_ban_whatever_their_own_text() {
 #[test]
 fn an_endless_input_yields_rows() {
     let input = b"id,hash\n1,x\n".chain(io::repeat(b'\n'));
-    let row =
-        RowReader::new(input, COLUMNS).expect("opens").read_row().expect("reads").expect("a row");
+    let row = RowReader::new(input, COLUMNS, build_rules(&[]))
+        .expect("opens")
+        .read_row()
+        .expect("reads")
+        .expect("a row");
     assert_eq!(row.lines, [2, 2]);
 }
 
