@@ -54,6 +54,20 @@ download_postgresql() {
     chmod +x "$1"/bin/{initdb,postgres}
 }
 
+# Sets FAKETIME_LIBRARY to libfaketime, which shifts the server's clock: an installed one, or Debian's.
+require_faketime() {
+    local path
+    path=usr/lib/$(uname -m)-linux-gnu/faketime/libfaketimeMT.so.1
+    export FAKETIME_LIBRARY=${FAKETIME_LIBRARY:-/$path}
+    [[ -e $FAKETIME_LIBRARY ]] && return
+    install_once faketime download_faketime
+    FAKETIME_LIBRARY=$tools_directory/faketime/$path
+}
+
+download_faketime() {
+    unpack_debian_packages "$1" libfaketime
+}
+
 # Builds crates/splitpass-login-wasm into apps/login/generated.
 build_parsers_module() {
     local directory="${CARGO_TARGET_DIR:-$PWD/target}/rows" target=wasm32-unknown-unknown

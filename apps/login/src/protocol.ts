@@ -31,7 +31,13 @@ export interface Application {
 
 export type Page =
   | {
-      name: "login" | "sign-up" | "forgot-password" | "recover" | "request-reset";
+      name: "login";
+      returnPath: string;
+      /** Sealed. With it, the response to `login` can name the redirect to the application. */
+      authorizationRequest?: string;
+    }
+  | {
+      name: "sign-up" | "forgot-password" | "recover" | "request-reset";
       returnPath: string;
     }
   | { name: "link" | "logged-out" }
@@ -75,6 +81,8 @@ export interface LoginContext {
   link?: string;
   /** From `legacy/check`. The server must not store it. */
   deletionKey?: string;
+  /** From the login page. */
+  authorizationRequest?: string;
 }
 
 export const FAILURE_REPORTS = ["wrong_password", "throttled", "unavailable"] as const;
@@ -85,11 +93,12 @@ type Owner = { username?: string };
 
 /** Each path under `/api/`, with its request and its response. */
 export interface Api {
-  lookup: [{ email: string }, { username: string; isLegacy: boolean }];
+  lookup: [{ email: string }, { username: string; isLegacy: boolean; challenge: Challenge }];
   "recovery/start": [{ email: string }, { username: string; canRecover: boolean }];
   report: [{ email: string; failure: (typeof FAILURE_REPORTS)[number] }, Empty];
   challenge: [Empty, Challenge];
-  login: [LoginProof & LoginContext, AccountSummary];
+  /** `location` completes the `authorizationRequest`, as its page's `returnPath` also does. */
+  login: [LoginProof & LoginContext, AccountSummary & { location?: string }];
   mail: [{ kind: MailKind; email: string; returnPath: string }, Empty];
   "link/inspect": [
     { link: string },
@@ -99,6 +108,8 @@ export interface Api {
       returnPath: string;
       isSignUp: boolean;
       needsRecoveryCode: boolean;
+      /** Present for a new address, whose login needs no claim. */
+      username?: string;
     },
   ];
   /** `subject` is the cluster's, once the account has had a login. */
@@ -128,6 +139,7 @@ export const ERROR_STATUSES = {
   not_granted: 403,
   suspended: 403,
   invalid_link: 410,
+  link_claimed: 410,
   address_taken: 409,
   code_replaced: 409,
   throttled: 429,

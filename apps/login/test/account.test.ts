@@ -5,7 +5,6 @@ import { after, before, describe, it } from "node:test";
 
 import type { Page } from "playwright-core";
 
-import { createAdapter } from "../src/server/oidc-adapter.js";
 import {
   createAddress,
   createCookies,
@@ -213,14 +212,15 @@ function defineTests(database: DatabaseName): void {
     });
 
     it("redeems an authorization code once, also in simultaneous requests", async () => {
-      const adapter = createAdapter(deployment.database, "AuthorizationCode");
-      await adapter.upsert("code", { grantId: "grant" }, 60);
-      const results = await Promise.allSettled(
-        Array.from({ length: 16 }, () => adapter.consume("code")),
+      const agent = await deployment.logIn(await deployment.createUser());
+      const destination = await agent.authorize();
+      const replies = await Promise.all(
+        Array.from({ length: 16 }, () => agent.redeem(destination)),
       );
-      assert.equal(results.filter(({ status }) => status === "fulfilled").length, 1);
-      await adapter.revokeByGrantId("grant");
-      assert.equal(await adapter.find("code"), undefined);
+      const [tokens, ...others] = replies.filter(({ error }) => error !== "invalid_grant");
+      assert.ok(tokens?.id_token && others.length === 0);
+      assert.equal((await agent.redeem(destination)).error, "invalid_grant");
+      assert.equal((await agent.fetchUserinfo(tokens)).status, 401);
     });
 
     it("asks again for prompt=login, and switches accounts", async () => {

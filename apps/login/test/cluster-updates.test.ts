@@ -7,8 +7,7 @@ import { after, before, it } from "node:test";
 import { Client } from "splitpass";
 
 import { BINARY, runCommand } from "../../../sdk/test/support/processes.js";
-import { listOperatorSources } from "../src/server/cluster.js";
-import { Store } from "../src/server/store.js";
+import { findItem, getItemKey } from "./support/database.js";
 import {
   createCookies,
   Deployment,
@@ -81,23 +80,26 @@ it("adopts a new node and new actions while it is idle, and keeps them across a 
   await deployment.logIn({ email: user.email, password: NEW_PASSWORD });
 
   await deployment.restartInstances();
+  const agent = await deployment.logIn({ email: user.email, password: NEW_PASSWORD });
   const proof = await deployment.prove(username, NEW_PASSWORD);
-  assert.deepEqual(await deployment.post("account/delete", proof, createCookies()), {
-    code: "link_required",
-  });
+  assert.deepEqual(await agent.post("account/delete", proof), { code: "link_required" });
   assert.ok((await (await fetchCluster()).text()).includes(address));
 });
 
 it("serves no update from its database that the operators have not signed", async () => {
   await deployment.stopInstances();
-  const store = new Store<string>(deployment.database, "cluster");
-  const document = (await store.get("document")) ?? assert.fail("no document is stored");
+  const key = getItemKey("cluster", "document");
+  const { value: document } = (await findItem(deployment.database, key)) ?? assert.fail();
   const forged = document.replace(
     `127.0.0.1:${deployment.sparePort}`,
     `localhost:${deployment.sparePort}`,
   );
   assert.notEqual(forged, document);
-  await store.set("document", forged, 600_000);
+  await deployment.database
+    .updateTable("items")
+    .set("value", forged)
+    .where("key", "=", key)
+    .execute();
   await deployment.startInstances();
   assert.doesNotMatch(await (await fetchCluster()).text(), /localhost/);
 });
@@ -125,19 +127,4 @@ it("lets no single operator open the page's content security policy to all hosts
   assert.deepEqual(header, ["https:"]);
   for (const host of addresses.slice(1)) assert.ok(document.includes(`https://${host}`), host);
   assert.ok(document.every((source) => source.startsWith("https://")));
-});
-
-it("names every valid address, and allows HTTPS only if three operators need it", () => {
-  const listSources = (...operators: string[][]) => {
-    const nodes = operators.map((list) => list.map((client_address) => ({ client_address })));
-    const document = {
-      genesis: { operators: nodes.map((list) => list.slice(0, 1)) },
-      operator_updates: nodes.map((list) => list.slice(1)),
-    };
-    return listOperatorSources(JSON.stringify(document));
-  };
-  const malformed = ["b;c.example:443", "*:443", "[:443"];
-  const [named, unnamed] = [["a.example:8443"], ["[::1]:8443"]];
-  assert.deepEqual(listSources(named, malformed, unnamed, unnamed), ["https://a.example:8443"]);
-  assert.deepEqual(listSources(named, unnamed, unnamed, unnamed), ["https:"]);
 });

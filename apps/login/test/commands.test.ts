@@ -17,9 +17,9 @@ import {
   TIMEOUT_MS,
   waitUntil,
 } from "../../../sdk/test/support/processes.js";
-import { openDatabase } from "../src/server/database.js";
-import { APP_DIRECTORY } from "./support/deployment.js";
+import { connectToDatabase } from "./support/database.js";
 import { submitForm, waitForResult } from "./support/device.js";
+import { APP_DIRECTORY, SERVER_PROGRAM } from "./support/server.js";
 
 const CONFIG = {
   origin: "https://login.example",
@@ -33,7 +33,7 @@ function createProject(configText = JSON.stringify(CONFIG)) {
   const write = (name: string, content: string | Buffer) =>
     writeFileSync(join(directory, name), content);
   const run = (...args: string[]) =>
-    spawnSync(process.execPath, [join(APP_DIRECTORY, "dist/server/main.js"), ...args], {
+    spawnSync(SERVER_PROGRAM, args, {
       cwd: directory,
       encoding: "utf8",
     });
@@ -41,13 +41,17 @@ function createProject(configText = JSON.stringify(CONFIG)) {
   return { directory, write, run, setup: run("create-secrets") };
 }
 
-async function importUsers(...contents: (string | Buffer)[]) {
+function importUsers(...contents: (string | Buffer)[]) {
+  return importWithOptions([], ...contents);
+}
+
+async function importWithOptions(options: string[], ...contents: (string | Buffer)[]) {
   const { directory, write, run } = createProject();
   const results = contents.map((content) => {
     write("users.csv", content);
-    return run("import-users", "users.csv");
+    return run("import-users", "users.csv", ...options);
   });
-  await using database = await openDatabase(join(directory, "login.sqlite"));
+  await using database = connectToDatabase(join(directory, "login.sqlite"));
   const rows = await database.selectFrom("accounts").selectAll().orderBy("id").execute();
   return {
     ...results.at(-1),
@@ -134,6 +138,10 @@ describe("import-users", () => {
       ),
       createCsv("id,email,disabled\n", "Y", "N", "NULL"),
       createCsv("id,email,enabled\n", "n", "y", ""),
+      createCsv("id,email,is_active\n", "f", "t", ""),
+      createCsv("id,email,deactivated\n", "1", "0", ""),
+      createCsv("id,email,banned_until\n", lockoutEnd, "2020-01-01 00:00:00+00", ""),
+      createJson({ blocked: true }, { blocked: false }, {}),
     ]) {
       const { rows, suspendedIds } = await importUsers(content);
       assert.deepEqual([rows.length, suspendedIds], [3, ["0"]], content);
@@ -155,6 +163,42 @@ describe("import-users", () => {
     const result = await importUsers(`id,email,disabled,enabled,lockout_end\n${csv}`);
     assert.deepEqual([result.status, result.rows], [1, []]);
     assert.match(result.stderr ?? "", /:2: `disabled`.*:3: `enabled`.*:4: `lockout_end`/s);
+  });
+
+  it("rejects a user with a second factor or a required action by name, unless that is ignored", async () => {
+    const users = [
+      { credentials: [{ type: "password" }, { type: "otp" }] },
+      { credentials: [{ type: "webauthn" }] },
+      { requiredActions: ["UPDATE_PASSWORD"] },
+      { mfaInfo: [{ phoneInfo: "+15550100" }] },
+      { TwoFactorEnabled: true },
+      { credentials: [{ type: "password" }], requiredActions: [], totp: false },
+    ].map((members, id) => ({ id, email: `${id}@example.com`, ...members }));
+    const result = await importUsers(JSON.stringify({ users }));
+    assert.deepEqual([result.status, result.rows], [1, ["5 5@example.com 0"]]);
+    const names = result.stderr?.match(/(?<=^users.csv:1: `)[^`]+/gm) ?? [];
+    assert.deepEqual(names, [
+      "credentials.otp",
+      "credentials.webauthn",
+      "requiredActions.UPDATE_PASSWORD",
+      "mfaInfo",
+      "TwoFactorEnabled",
+    ]);
+    const options = ["--ignore-columns", names.slice(1).join()];
+    const { rows } = await importWithOptions(options, JSON.stringify({ users }));
+    assert.deepEqual(
+      rows.map((row) => row[0]),
+      ["1", "2", "3", "4", "5"],
+    );
+  });
+
+  it("refuses an unknown column, unless it is ignored", async () => {
+    const csv = "id,email,gesperrt,plan\n1,a@example.com,1,free\n";
+    const { status, rows, stderr } = await importUsers(csv);
+    assert.deepEqual([status, rows], [1, []]);
+    assert.match(stderr ?? "", /--ignore-columns 'gesperrt,plan'/);
+    const options = ["--ignore-columns=gesperrt", "--ignore-columns=plan"];
+    assert.deepEqual((await importWithOptions(options, csv)).rows, ["1 a@example.com 0"]);
   });
 
   it("gives no id the address of a later row than its first", async () => {

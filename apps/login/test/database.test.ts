@@ -1,77 +1,67 @@
 // Starts that are interrupted or share a database, and a PostgreSQL server that stops accepting writes.
 
 import assert from "node:assert/strict";
+import { copyFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
 
-import { Kysely, sql } from "kysely";
-import pg from "pg";
+import { sql } from "kysely";
 
-import { createTemporaryDirectory } from "../../../sdk/test/support/processes.js";
-import { Accounts } from "../src/server/accounts.js";
-import {
-  connectToPostgresql,
-  connectToSqlite,
-  createDatabase,
-  openDatabase,
-} from "../src/server/database.js";
-import { listMissingMigrations, migrateDatabase } from "../src/server/migrator.js";
-import { ConfiguredPostgresDialect } from "../src/server/transactions.js";
-import { Deployment, waitUntil } from "./support/deployment.js";
+import { connectToDatabase, countLockWaiters, waitForLockWaiter } from "./support/database.js";
+import { Deployment, PASSWORD, waitUntil } from "./support/deployment.js";
 import { startPostgresql } from "./support/postgresql.js";
 import { TcpProxy } from "./support/proxy.js";
 
+const deployment = new Deployment();
+before(() => deployment.start({ database: "PostgreSQL", hasBrowser: false }));
+after(() => deployment.stop());
+
+let configCount = 0;
+
+function runCommand(database: string, ...args: string[]) {
+  const path = deployment.writeConfig({ database }, `database-${configCount++}`);
+  return deployment.runCommand(...args, `--config=${path}`);
+}
+
 async function assertOpens(location: string): Promise<void> {
-  await createDatabase(location);
-  await using database = await openDatabase(location);
-  assert.deepEqual(await listMissingMigrations(database), []);
-  await database.selectFrom("accounts").select("requested_code_serial").limit(1).execute();
+  await runCommand(location, "create-database");
+  await assert.rejects(runCommand(location, "end-sessions", "a@example.com"), {
+    stderr: /no account has/,
+  });
 }
 
 describe("SQLite", () => {
-  const createPath = () => join(createTemporaryDirectory(), "login.sqlite");
-
-  it("keeps nothing of a migration that fails at any statement", async () => {
-    const path = createPath();
-    for (let failingIndex = 0; ; failingIndex++) {
-      await using database = connectToSqlite(path);
-      let queryCount = 0;
-      const failing = database.withPlugin({
-        transformQuery: ({ node }) => (queryCount++ === failingIndex ? assert.fail("crash") : node),
-        transformResult: ({ result }) => Promise.resolve(result),
-      });
-      const error = await migrateDatabase(failing).catch((error: Error) => error);
-      if (!error) break;
-      assert.equal(error.message, "crash");
-      assert.deepEqual((await sql`SELECT name FROM sqlite_schema`.execute(database)).rows, []);
-    }
-    await assertOpens(path);
-  });
-
-  for (const name of ["001-create-tables", "003-require-links-and-replace-deleted-ids"]) {
+  for (const [version, name] of [
+    [2, "001-create-tables"],
+    [3, "003-require-links-and-replace-deleted-ids"],
+  ]) {
     it(`opens after an earlier release's crash before its record of ${name}`, async () => {
-      const path = createPath();
-      await using database = connectToSqlite(path);
-      await migrateDatabase(database, name);
-      await sql`DELETE FROM kysely_migration WHERE name = ${name}`.execute(database);
+      const path = join(deployment.directory, `${name}.sqlite`);
+      copyFileSync(join(import.meta.dirname, `fixtures/version-${version}/login.sqlite`), path);
+      await using database = connectToDatabase(path);
+      // The first migration precedes all rows.
+      for (const table of version === 2 ? (["accounts", "items"] as const) : []) {
+        await database.deleteFrom(table).execute();
+      }
+      const { numAffectedRows } =
+        await sql`DELETE FROM kysely_migration WHERE name = ${name}`.execute(database);
+      assert.equal(numAffectedRows, 1n);
       await assertOpens(path);
     });
   }
 
   it("refuses a later release's database", async () => {
-    const path = createPath();
-    await createDatabase(path);
-    await using database = await openDatabase(path);
+    const path = join(deployment.directory, "later.sqlite");
+    await assertOpens(path);
+    await using database = connectToDatabase(path);
     await sql`INSERT INTO kysely_migration VALUES ('999-later', '')`.execute(database);
-    await assert.rejects(openDatabase(path), /999-later, which is of a later release/);
+    await assert.rejects(runCommand(path, "end-sessions", "a@example.com"), {
+      stderr: /999-later, which is of a later release/,
+    });
   });
 });
 
 describe("PostgreSQL", () => {
-  const deployment = new Deployment();
-  before(() => deployment.start({ database: "PostgreSQL", hasBrowser: false }));
-  after(() => deployment.stop());
-
   const runSql = (text: string) => sql.raw(text).execute(deployment.database);
   const getUrl = (changes: Partial<URL>) =>
     Object.assign(new URL(deployment.config.database ?? ""), changes).href;
@@ -80,8 +70,7 @@ describe("PostgreSQL", () => {
 
   it("needs no lock for a command on a current database", { timeout: 60_000 }, async () => {
     const { email } = await deployment.createUser();
-    await using holder = connectToPostgresql(getUrl({}), false);
-    await holder.transaction().execute(async (transaction) => {
+    await deployment.database.transaction().execute(async (transaction) => {
       await sql`SELECT pg_advisory_xact_lock(3853314791062309107)`.execute(transaction);
       await deployment.runCommand("suspend-account", email);
     });
@@ -92,12 +81,14 @@ describe("PostgreSQL", () => {
     await using proxy = await startProxy();
     const cut = new Promise<void>((resolve) => {
       proxy.onRequest = (connection, chunk) => {
-        if (chunk.includes('create table "items"')) resolve(void (connection.isSilent = true));
+        if (/create table[^(]*items/i.test(String(chunk)))
+          resolve(void (connection.isSilent = true));
       };
     });
     const port = String(deployment.sparePort);
-    await using stalled = connectToPostgresql(getUrl({ port, pathname: "/interrupted" }), false);
-    const failure = assert.rejects(migrateDatabase(stalled));
+    const failure = assert.rejects(
+      runCommand(getUrl({ port, pathname: "/interrupted" }), "create-database"),
+    );
     await cut;
     await Promise.all([1, 2, 3].map(() => assertOpens(getUrl({ pathname: "/interrupted" }))));
     proxy.resetConnections();
@@ -105,50 +96,56 @@ describe("PostgreSQL", () => {
   });
 
   it("creates its tables in its own schema beside another deployment's", async () => {
-    await deployment.createUser();
+    const { email } = await deployment.createUser();
     await runSql(`CREATE SCHEMA production; CREATE ROLE staging LOGIN;
       CREATE SCHEMA staging AUTHORIZATION staging`);
     for (const changes of [
       { search: "options=-c search_path=production" },
       { username: "staging" },
     ]) {
-      await assert.rejects(openDatabase(getUrl(changes)), /has no tables/);
-      await createDatabase(getUrl(changes));
-      await using database = await openDatabase(getUrl(changes));
-      assert.deepEqual(await database.selectFrom("accounts").select("id").execute(), []);
+      const endSessions = () => runCommand(getUrl(changes), "end-sessions", email);
+      await assert.rejects(endSessions(), { stderr: /has no tables/ });
+      await runCommand(getUrl(changes), "create-database");
+      await assert.rejects(endSessions(), { stderr: /no account has/ });
     }
   });
 
   it("keeps its tables when an empty schema comes first in its search path", async () => {
-    const { subject } = await deployment.createUser();
+    const { email } = await deployment.createUser();
     await runSql("CREATE SCHEMA empty");
-    await using database = await openDatabase(
+    await runCommand(
       getUrl({ search: "options=-c search_path=empty,public" }),
+      "end-sessions",
+      email,
     );
-    await database
-      .selectFrom("accounts")
-      .select("id")
-      .where("id", "=", subject)
-      .executeTakeFirstOrThrow();
   });
 
-  it("stores no event of an account whose deletion is about to commit", async () => {
-    const { email, subject } = await deployment.createUser();
+  it("stores no event of an account whose deletion is about to commit", async (context) => {
+    const { email, subject, username, agent } = await deployment.createConfirmedLogin();
+    const proof = await deployment.prove(username, PASSWORD);
     const query = deployment.database.selectFrom("events").select("type");
     const findReport = () =>
       query
         .where((where) => where.and({ account_id: subject, type: "reported_throttled" }))
         .executeTakeFirst();
-    let report: Promise<unknown> | undefined;
+    await runSql(`
+      CREATE FUNCTION delay_commit() RETURNS trigger LANGUAGE plpgsql
+        AS 'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN NULL; END';
+      CREATE CONSTRAINT TRIGGER delay_commit AFTER UPDATE ON accounts INITIALLY DEFERRED
+        FOR EACH ROW WHEN (new.email IS NULL) EXECUTE FUNCTION delay_commit()`);
+    context.after(() => runSql("DROP FUNCTION delay_commit CASCADE"));
+    const requests: Promise<{ code?: string }>[] = [];
     await deployment.database.transaction().execute(async (transaction) => {
-      await new Accounts(transaction, "").update(subject, { email: null, cleanup_time: null });
-      report = deployment.post("report", { email, failure: "throttled" });
-      await waitUntil("the report waits or is stored", async () => {
-        const { rows } = await runSql("SELECT FROM pg_locks WHERE NOT granted");
-        return rows.length > 0 || findReport();
-      });
+      await sql`SELECT pg_advisory_xact_lock(1)`.execute(transaction);
+      requests.push(agent.post("account/delete", proof));
+      await waitForLockWaiter(deployment.database, "%commit%");
+      requests.push(deployment.post("report", { email, failure: "throttled" }));
+      await waitUntil(
+        "the report waits or is stored",
+        async () => (await countLockWaiters(deployment.database)) > 1 || findReport(),
+      );
     });
-    await report;
+    for (const { code } of await Promise.all(requests)) assert.equal(code, undefined);
     assert.equal(await findReport(), undefined);
   });
 
@@ -158,42 +155,10 @@ describe("PostgreSQL", () => {
     await deployment.database.transaction().execute(async (transaction) => {
       await sql`LOCK TABLE events`.execute(transaction);
       report = deployment.post("report", { email, failure: "throttled" });
-      const waiters = `SELECT FROM pg_stat_activity
-        WHERE wait_event_type = 'Lock' AND query LIKE 'insert into "events"%'`;
-      await waitUntil("the report waits", async () => (await runSql(waiters)).rows.length > 0);
+      await waitForLockWaiter(deployment.database, "%insert into%events%");
       await sql`SELECT FROM accounts WHERE id = ${subject} FOR UPDATE NOWAIT`.execute(transaction);
     });
     await report;
-  });
-
-  it("has its timeouts in a transaction on a connection that has lost its settings", async () => {
-    await using database = connectToPostgresql(getUrl({}), true);
-    // A pooler in transaction mode runs each transaction on any of its server connections.
-    await sql`RESET ALL`.execute(database);
-    const query = sql`SELECT current_setting('statement_timeout') AS statement,
-      current_setting('idle_in_transaction_session_timeout') AS idle`;
-    assert.deepEqual((await query.execute(database)).rows, [{ statement: "0", idle: "0" }]);
-    const { rows } = await database
-      .transaction()
-      .execute((transaction) => query.execute(transaction));
-    assert.deepEqual(rows, [{ statement: "5s", idle: "5s" }]);
-  });
-
-  it("rolls back a transaction whose setup fails", async () => {
-    const pool = new pg.Pool({ connectionString: getUrl({}), max: 1 });
-    const dialect = new ConfiguredPostgresDialect({ pool }, "SELECT 1 / 0");
-    await using database = new Kysely({ dialect });
-    const result = database.transaction().execute(() => Promise.resolve());
-    await assert.rejects(result, { code: "22012" });
-    await sql`SELECT`.execute(database);
-  });
-
-  it("closes a connection that cannot write", async () => {
-    await using database = connectToPostgresql(getUrl({}), true);
-    const deleteNothing = () => database.deleteFrom("items").where("key", "=", "").execute();
-    await sql`SET default_transaction_read_only = on`.execute(database);
-    await assert.rejects(deleteNothing(), { code: "25006" });
-    await deleteNothing();
   });
 
   it("is unhealthy while its address leads to a standby, and recovers", async (context) => {

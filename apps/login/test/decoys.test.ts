@@ -6,12 +6,12 @@ import { open } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
 
-import { lowerDecoyFraction, raiseDecoyFraction } from "../src/server/legacy.js";
-import type { Config } from "../src/server/config.js";
-import { Store } from "../src/server/store.js";
+import { findItem, getItemKey } from "./support/database.js";
 import { createAddress, DATABASES, Deployment, waitUntil } from "./support/deployment.js";
 import { createLegacyUser } from "./support/legacy.js";
 import { runProgram } from "./support/programs.js";
+
+const FRACTION_KEY = getItemKey("decoys", "parts-per-million");
 
 const legacyUsers = Array.from({ length: 10 }, (_, index) => createLegacyUser(index));
 const addresses = Array.from({ length: 200 }, createAddress);
@@ -48,7 +48,7 @@ for (const database of DATABASES) {
       return lists[0] ?? [];
     }
 
-    /** Leaves `pendingCount` users pending, and runs the job as a further instance would. */
+    /** Leaves `pendingCount` users pending, and runs the job, as each start does. */
     async function setPendingCount(pendingCount: number): Promise<void> {
       for (const [index, { id }] of legacyUsers.entries()) {
         const isPending = index < pendingCount;
@@ -58,14 +58,14 @@ for (const database of DATABASES) {
           .where("id", "=", id)
           .execute();
       }
-      await lowerDecoyFraction(deployment.config as Config, deployment.database);
+      await deployment.restartInstances();
     }
 
     /** For a database in which only the ten `legacyUsers` have moved, and at least 1,000 have not. */
     async function assertFractionIsExact(): Promise<void> {
       await waitUntil("the fraction is that of the pending users", async () => {
         const { length } = await deployment.database.selectFrom("accounts").select("id").execute();
-        const item = await new Store(deployment.database, "decoys").find("parts-per-million");
+        const item = await findItem(deployment.database, FRACTION_KEY);
         return item?.counter === Math.round((1e6 * (length - legacyUsers.length)) / length);
       });
       assert.ok((await listDecoys()).length > 0.9 * addresses.length);
@@ -83,7 +83,8 @@ for (const database of DATABASES) {
       await firstUser.set({ subject: "moved" }).execute();
       assert.ok((await listDecoys()).length < addresses.length);
       await firstUser.set({ subject: null }).execute();
-      await deployment.database.transaction().execute(raiseDecoyFraction);
+      const items = deployment.database.updateTable("items");
+      await items.set({ counter: 1e6 }).where("key", "=", FRACTION_KEY).execute();
     });
 
     it("follows the pending users downwards only, unless it is configured", async () => {
@@ -95,7 +96,6 @@ for (const database of DATABASES) {
       assert.ok(decoys.every((email) => earlierDecoys.includes(email)));
 
       await setPendingCount(9);
-      await deployment.restartInstances();
       assert.deepEqual(await listDecoys(), decoys);
 
       await restartWithFraction(0.8);
@@ -112,7 +112,8 @@ for (const database of DATABASES) {
       await restartWithFraction(0.5);
       const expectedDecoys = await listDecoys();
       await deployment.stopInstances();
-      assert.ok(await new Store(deployment.database, "decoys").delete("parts-per-million"));
+      const deletion = deployment.database.deleteFrom("items").where("key", "=", FRACTION_KEY);
+      assert.equal((await deletion.executeTakeFirstOrThrow()).numDeletedRows, 1n);
       await restartWithFraction(undefined);
       assert.deepEqual(await listDecoys(), expectedDecoys);
     });
@@ -162,10 +163,9 @@ for (const database of DATABASES) {
     });
 
     it("is below 1 while under a hundredth of the users have moved", async () => {
-      const { config, database } = deployment;
-      const moved = database.updateTable("accounts").set({ subject: "moved" });
+      const moved = deployment.database.updateTable("accounts").set({ subject: "moved" });
       await moved.where("id", "in", ["0", "1", "2", "3", "4", "5", "6", "7"]).execute();
-      await lowerDecoyFraction(config as Config, database);
+      await deployment.restartInstances();
       // 18 of 2,010 accounts are not pending. All of 3,000 addresses are decoys once in 10^11 runs.
       for (let count = 0; (await deployment.post("lookup", { email: createAddress() })).isLegacy;) {
         assert.ok(++count < 3000, "every unknown address is reported as pending");

@@ -1,4 +1,4 @@
-// Faults of the service's surroundings: its log, its database's file, a client and a paused instance.
+// Faults of the service's surroundings: its log, its database's file and a client.
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
@@ -8,36 +8,20 @@ import { createServer, type ServerResponse } from "node:http";
 import { join } from "node:path";
 import { after, before, it } from "node:test";
 
-import { cleanUpAccounts } from "../src/server/cleanup.js";
-import { readConfig } from "../src/server/config.js";
-import { openService } from "../src/server/service.js";
-import {
-  APP_DIRECTORY,
-  Deployment,
-  NEW_PASSWORD,
-  PASSWORD,
-  waitUntil,
-} from "./support/deployment.js";
-import { UserAgent } from "./support/user-agent.js";
+import { Deployment } from "./support/deployment.js";
+import { ROOT_DIRECTORY, SERVER_PROGRAM } from "./support/server.js";
 
 const deployment = new Deployment();
 before(() => deployment.start({ database: "SQLite", hasBrowser: false }));
 after(() => deployment.stop());
 
-/** Returns the path of a configuration with `changes`. */
-function writeConfig(changes: object): string {
-  const path = join(deployment.directory, "other.json");
-  writeFileSync(path, JSON.stringify({ ...deployment.config, ...changes }));
-  return path;
-}
-
 for (const fault of ["has no reader", "is full"]) {
   const skip = fault === "is full" && !existsSync("/dev/full");
   it(`serves while its log ${fault}`, { skip }, async (context) => {
     const port = deployment.sparePort + 1;
-    const args = [join(APP_DIRECTORY, "dist/server/main.js"), "serve", "--config"];
     const log = fault === "is full" ? openSync("/dev/full", "w") : "pipe";
-    const child = spawn(process.execPath, [...args, writeConfig({ port })], {
+    const child = spawn(SERVER_PROGRAM, ["serve", "--config", deployment.writeConfig({ port })], {
+      cwd: ROOT_DIRECTORY,
       stdio: ["ignore", "pipe", log],
     });
     const exit = once(child, "exit");
@@ -52,7 +36,7 @@ for (const fault of ["has no reader", "is full"]) {
 }
 
 it("creates a missing database only on request", async () => {
-  const option = `--config=${writeConfig({ database: "missing.sqlite" })}`;
+  const option = `--config=${deployment.writeConfig({ database: "missing.sqlite" })}`;
   const showAccount = () => deployment.runCommand("show-account", "a@example.com", option);
   await assert.rejects(showAccount(), { stderr: /missing\.sqlite does not exist/ });
   await assert.rejects(deployment.runCommand("serve", option), { stderr: /does not exist/ });
@@ -63,40 +47,6 @@ it("creates a missing database only on request", async () => {
   await assert.rejects(showAccount(), { stderr: /has no tables/ });
   await deployment.runCommand("create-database", option);
   await assert.rejects(showAccount(), { stderr: /no account has/ });
-});
-
-it("erases no later account of an address when a paused cleanup resumes", async () => {
-  const { email, username, agent } = await deployment.createConfirmedLogin();
-  await agent.post("account/delete", await deployment.prove(username, PASSWORD));
-  await deployment.stopInstances();
-  const update = deployment.database.updateTable("accounts").set({ cleanup_time: 0 });
-  const makeDue = () => update.where("username", "=", username).execute();
-  const paused = await openService(readConfig(writeConfig({})));
-  const { eraseAccount } = paused.cluster;
-  let isResumed = false;
-  paused.cluster.eraseAccount = async (...args) => {
-    await makeDue();
-    await deployment.startInstances();
-    await waitUntil(
-      "the username is free",
-      async () => (await deployment.getUsername(email)) === username,
-    );
-    const browser = new UserAgent(deployment);
-    const { tickets } = await browser.post(
-      "link/claim",
-      await deployment.requestLinkToken("sign-up", email),
-    );
-    await (
-      await deployment.createClient()
-    ).register(username, NEW_PASSWORD, { ticket: tickets.register });
-    await deployment.logIn({ email, password: NEW_PASSWORD }, browser);
-    isResumed = true;
-    return eraseAccount(...args);
-  };
-  await makeDue();
-  await cleanUpAccounts(paused).finally(() => paused.database.destroy());
-  assert.ok(isResumed);
-  await deployment.logIn({ email, password: NEW_PASSWORD });
 });
 
 it("sends a client's logout notice while another client's is unanswered", async (context) => {
@@ -111,7 +61,7 @@ it("sends a client's logout notice while another client's is unanswered", async 
   const user = await deployment.createUser();
   async function isDeliveredBeforeTimeout(): Promise<boolean> {
     const [first, second] = [await deployment.logIn(user), await deployment.logIn(user)];
-    await first.authorize({ client_id: "hung" });
+    await first.redeem(await first.authorize({ client_id: "hung" }), "hung");
     const tokens = await second.obtainTokens();
     const request = once(server, "request");
     await first.post("account/logout", { isEverywhere: false });

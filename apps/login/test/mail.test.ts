@@ -2,16 +2,13 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import type { AddressInfo } from "node:net";
 import { Readable } from "node:stream";
 import { after, afterEach, before, describe, it } from "node:test";
 
 import { sql } from "kysely";
 import { SMTPServer } from "smtp-server";
 
-import type { Config } from "../src/server/config.js";
-import { MAILS_PER_ADDRESS, MAILS_PER_NEW_ADDRESS } from "../src/server/links.js";
-import { Mailer } from "../src/server/mail.js";
+import { MAILS_PER_ADDRESS, MAILS_PER_NEW_ADDRESS } from "./support/config.js";
 import {
   createAddress,
   type DatabaseName,
@@ -25,47 +22,57 @@ import { UserAgent } from "./support/user-agent.js";
 
 const MINUTE_MS = 60_000;
 
-it("retries a message unless the server refuses its recipient", async () => {
-  for (const [hook, responseCode, text, isPermanent] of [
-    ["onRcptTo", 550, "5.1.1 no such user", true],
-    ["onRcptTo", 450, "try again", false],
-    ["onMailFrom", 530, "authentication required", false],
-    ["onMailFrom", 553, "the sender is not verified", false],
-    ["onRcptTo", 530, "authentication required", false],
-    ["onRcptTo", 554, "5.7.1 relay access denied", false],
-    ["onRcptTo", 550, "5.1.0 Sender address rejected", false],
-    ["onRcptTo", 550, "relay not permitted", false],
-    ["onData", 554, "the daily quota is exceeded", false],
-  ] as const) {
-    const refuse = (input: object, _: unknown, callback: (error: Error) => void) => {
-      if (input instanceof Readable) input.resume();
-      callback(Object.assign(new Error(text), { responseCode }));
-    };
-    const server = new SMTPServer({ disabledCommands: ["AUTH", "STARTTLS"], [hook]: refuse });
-    const listener = server.listen(0, "127.0.0.1");
-    await once(listener, "listening");
-    const url = `smtp://127.0.0.1:${(listener.address() as AddressInfo).port}`;
-    const mailer = new Mailer({ name: "Shop", mail: { url, from: "shop@example.com" } } as Config);
-    const failure = await mailer.send({ to: "alice@example.com", template: "deleted" });
-    mailer.close();
-    server.close();
-    assert.equal(failure?.isPermanent, isPermanent, `${hook}: ${text}`);
-  }
-});
+function defineServerTests(): void {
+  const deployment = new Deployment();
+  before(() => deployment.start({ database: "SQLite", hasBrowser: false }));
+  after(() => deployment.stop());
 
-it("sends to a host name with the connection options of mail.url", async (context) => {
-  const server = new SMTPServer({ disabledCommands: ["AUTH", "STARTTLS"] });
-  const listener = server.listen(0, "127.0.0.1");
-  context.after(() => server.close());
-  await once(listener, "listening");
-  for (const option of ["localAddress=127.0.0.1", "connectionTimeout=0"]) {
-    const url = `smtp://localhost:${(listener.address() as AddressInfo).port}?${option}`;
-    const mailer = new Mailer({ name: "Shop", mail: { url, from: "shop@example.com" } } as Config);
-    const failure = await mailer.send({ to: "alice@example.com", template: "deleted" });
-    mailer.close();
-    assert.equal(failure, undefined, option);
-  }
-});
+  const setUrl = (url: string) =>
+    deployment.restartInstances({ mail: { ...deployment.config.mail, url } });
+
+  it("goes to a host name with the connection options of mail.url", async () => {
+    const { port } = new URL(deployment.config.mail.url);
+    for (const option of ["localAddress=127.0.0.1", "connectionTimeout=0"]) {
+      await setUrl(`smtp://localhost:${port}?${option}`);
+      await deployment.requestLink("sign-up", createAddress());
+    }
+  });
+
+  it("is retried unless the server refuses its recipient", async () => {
+    await setUrl(`smtp://127.0.0.1:${deployment.sparePort}`);
+    const readCount = (result: string) =>
+      deployment.readMetric(`messages_total{result="${result}"}`);
+    for (const [hook, responseCode, text, isPermanent] of [
+      ["onRcptTo", 550, "5.1.1 no such user", true],
+      ["onRcptTo", 450, "try again", false],
+      ["onMailFrom", 530, "authentication required", false],
+      ["onMailFrom", 553, "the sender is not verified", false],
+      ["onRcptTo", 530, "authentication required", false],
+      ["onRcptTo", 554, "5.7.1 relay access denied", false],
+      ["onRcptTo", 550, "5.1.0 Sender address rejected", false],
+      ["onRcptTo", 550, "relay not permitted", false],
+      ["onData", 554, "the daily quota is exceeded", false],
+    ] as const) {
+      const refuse = (input: object, _: unknown, callback: (error: Error) => void) => {
+        if (input instanceof Readable) input.resume();
+        callback(Object.assign(new Error(text), { responseCode }));
+      };
+      const options = { disabledCommands: ["AUTH", "STARTTLS"], closeTimeout: 1, [hook]: refuse };
+      const server = new SMTPServer(options).on("error", () => undefined);
+      await once(server.listen(deployment.sparePort, "127.0.0.1"), "listening");
+      const [lostCount, deferredCount] = [await readCount("lost"), await readCount("deferred")];
+      await deployment.post("mail", { kind: "sign-up", email: createAddress(), returnPath: "" });
+      await waitUntil(
+        "the attempt has ended",
+        async () =>
+          (await readCount("lost")) + (await readCount("deferred")) > lostCount + deferredCount,
+      );
+      await deployment.database.deleteFrom("messages").execute();
+      await new Promise<void>((resolve) => server.close(resolve));
+      assert.equal((await readCount("lost")) > lostCount, isPermanent, `${hook}: ${text}`);
+    }
+  });
+}
 
 function defineTests(database: DatabaseName): void {
   const deployment = new Deployment();
@@ -164,6 +171,7 @@ function defineTests(database: DatabaseName): void {
 }
 
 describe("a message", { concurrency: true }, () => {
+  describe("to each mail server", { concurrency: 1 }, defineServerTests);
   for (const database of DATABASES) {
     describe(`in ${database}`, { concurrency: 1 }, () => defineTests(database));
   }

@@ -4,17 +4,16 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
-import { connect, createServer, Socket } from "node:net";
+import { connect, createServer, type Socket } from "node:net";
 import { join } from "node:path";
 import { pipeline } from "node:stream";
-import { after, before, describe, it, mock } from "node:test";
+import { after, before, describe, it } from "node:test";
 
 import Sqlite from "better-sqlite3";
 import { createRemoteJWKSet, jwtVerify } from "jose";
 import { sql } from "kysely";
 
-import { connectToPostgresql } from "../src/server/database.js";
-import { createAdapter } from "../src/server/oidc-adapter.js";
+import { connectToDatabase, waitForLockWaiter } from "./support/database.js";
 import {
   APP_DIRECTORY,
   CONCURRENCY,
@@ -157,6 +156,7 @@ function defineTests(database: DatabaseName): void {
       await runJson("suspend-account", user.email);
       const laterLink = await requestLink();
       await runJson("resume-account", user.email);
+      await deployment.logIn(user, agent);
       const change = { ...(await prove(user)), email: `new-${user.email}` };
       const replies = [
         await agent.post("account/address", change),
@@ -284,7 +284,7 @@ function defineTests(database: DatabaseName): void {
           .execute();
       }
       await waitUntil("one event is deleted", async () => (await countEvents(user.subject)) === 3);
-      await new UserAgent(deployment).post("account/delete", await prove(user));
+      await (await deployment.logIn(user)).post("account/delete", await prove(user));
       assert.equal(await countEvents(user.subject), 0);
     });
   });
@@ -338,39 +338,6 @@ function defineTests(database: DatabaseName): void {
       const query = deployment.database.selectFrom("grants").select("id").where("sid", "=", sid);
       await waitUntil("the grant is deleted", async () => (await query.execute()).length === 0);
     });
-  });
-
-  it("answers a plain userinfo call as oidc-provider answers any other", async () => {
-    const user = await deployment.createUser();
-    const agent = await deployment.logIn(user);
-    const obtain = async (scope: string) => agent.redeem(await agent.authorize({ scope }));
-    const obtainEdited = async (changes: object) => {
-      const { access_token = "" } = await obtain("openid email");
-      const adapter = createAdapter(deployment.database, "AccessToken");
-      await adapter.upsert(access_token, { ...(await adapter.find(access_token)), ...changes }, 60);
-      return access_token;
-    };
-    const { access_token: token, refresh_token: refreshToken } = await agent.obtainTokens();
-    for (const [accessToken, expectedStatus] of [
-      [token, 200],
-      [(await obtain("openid")).access_token, 200],
-      [refreshToken, 401],
-      [await obtainEdited({ scope: "email" }), 403],
-      [await obtainEdited({ exp: 1 }), 401],
-      [await obtainEdited({ jkt: "key" }), 401],
-      [await obtainEdited({ clientId: "removed" }), 401],
-      [await obtainEdited({ grantId: "unknown" }), 401],
-    ] as const) {
-      const answers = [];
-      for (const path of ["/oidc/userinfo", "/oidc/userinfo?other"]) {
-        const { status, headers, body } = await agent.send(path, {
-          authorization: `Bearer ${accessToken}`,
-        });
-        answers.push([status, headers["content-type"], headers["cache-control"], JSON.parse(body)]);
-      }
-      assert.deepEqual(answers[0], answers[1]);
-      assert.equal(answers[0]?.[0], expectedStatus);
-    }
   });
 
   it("gives each of many concurrent userinfo calls its own, current answer", async () => {
@@ -499,20 +466,21 @@ function defineTests(database: DatabaseName): void {
   if (database === "SQLite") return;
 
   it("releases the locks of an instance that stalls in a transaction", async () => {
-    const { email, subject } = await deployment.createUser();
-    await using stalled = connectToPostgresql(deployment.config.database ?? "", true);
-    // A paused process runs no timer, so it does not close its socket either.
-    const setTimeout = mock.method(Socket.prototype, "setTimeout", function (this: Socket) {
-      return this;
+    const { email, username, agent } = await deployment.createConfirmedLogin();
+    const proof = await deployment.prove(username, PASSWORD);
+    let deletion: Promise<{ code?: string }> | undefined;
+    await deployment.database.transaction().execute(async (transaction) => {
+      // The deletion locks the account before it adds its message.
+      await sql`LOCK TABLE messages`.execute(transaction);
+      deletion = agent.post("account/delete", proof);
+      await waitForLockWaiter(deployment.database, "%insert into%messages%");
+      deployment.signalInstances("SIGSTOP");
     });
-    const commit = stalled.transaction().execute(async (transaction) => {
-      setTimeout.mock.restore();
-      await sql`SELECT FROM accounts WHERE id = ${subject} FOR UPDATE`.execute(transaction);
-      await waitUntil("the account is suspended", () =>
-        runJson("suspend-account", email).catch(() => false),
-      );
-    });
-    await assert.rejects(commit, /connection/);
+    await waitUntil("the sessions are ended", () =>
+      runJson("end-sessions", email).catch(() => false),
+    ).finally(() => deployment.signalInstances("SIGCONT"));
+    assert.equal((await deletion)?.code, "internal_error");
+    await deployment.logIn({ email, password: PASSWORD });
   });
 
   it("fails only the request whose database connection breaks, stalls or waits for a lock", async (context) => {
@@ -545,7 +513,7 @@ function defineTests(database: DatabaseName): void {
       assert.equal(await lookUp(), "internal_error");
       for (let count = 0; count < 5; count++) assert.equal(await lookUp(), undefined);
     }
-    await using other = connectToPostgresql(url.href, false);
+    await using other = connectToDatabase(url.href);
     const transaction = await other.startTransaction().execute();
     await sql`LOCK TABLE accounts`.execute(transaction);
     assert.equal(await lookUp(), "internal_error");

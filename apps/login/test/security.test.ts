@@ -10,7 +10,7 @@ import { after, before, describe, it } from "node:test";
 
 import { sql } from "kysely";
 
-import { MAILS_PER_ADDRESS } from "../src/server/links.js";
+import { MAILS_PER_ADDRESS } from "./support/config.js";
 import {
   CLIENT_SECRET,
   createAddress,
@@ -179,6 +179,7 @@ describe("a link", { concurrency: 3 }, () => {
       Object.keys((await deployment.post("link/claim", getToken(url), cookies)).tickets);
     assert.deepEqual(await claim(await deployment.requestLink("login", email)), ["admit"]);
     const [newEmail, username] = [createAddress(), await deployment.getUsername(email)];
+    await deployment.post("login", await deployment.prove(username, PASSWORD), cookies);
     await deployment.post(
       "account/address",
       {
@@ -228,12 +229,10 @@ describe("a link", { concurrency: 3 }, () => {
   it("to a new address has a quota that no other account can use up", async () => {
     const email = createAddress();
     for (const accountCount of [1, 2]) {
-      const [user, cookies] = [await deployment.createUser(), createCookies()];
-      const link = getToken(await deployment.requestLink("login", user.email));
-      const { username } = await deployment.post("link/claim", link, cookies);
+      const { username, agent } = await deployment.createConfirmedLogin();
       for (let count = 0; count <= MAILS_PER_ADDRESS; count++) {
         const change = { ...(await deployment.prove(username, PASSWORD)), email };
-        const { code } = await deployment.post("account/address", change, cookies);
+        const { code } = await agent.post("account/address", change);
         assert.equal(code, count < MAILS_PER_ADDRESS ? undefined : "rate_limited");
       }
       await deployment.waitForLink(email, accountCount * MAILS_PER_ADDRESS - 1);
@@ -271,13 +270,14 @@ describe("an unknown address", () => {
   it("has a stable username, which a sign-up keeps", async () => {
     await using device = await deployment.createDevice();
     const email = "zoë@xn--bcher-kva.example";
-    const reply = await deployment.post("lookup", { email });
-    assert.deepEqual(
-      await deployment.post("lookup", { email: " ZOE\u0308@Bücher.example " }),
-      reply,
-    );
+    const lookUp = async (email: string) => ({
+      ...(await deployment.post("lookup", { email })),
+      challenge: null,
+    });
+    const reply = await lookUp(email);
+    assert.deepEqual(await lookUp(" ZOE\u0308@Bücher.example "), reply);
     for (const marked of [`\u200e${email}`, `${email} \u200b`, `\u202a${email}\u202c`]) {
-      assert.deepEqual(await deployment.post("lookup", { email: marked }), reply);
+      assert.deepEqual(await lookUp(marked), reply);
     }
     const newEmail = createAddress();
     const username = await deployment.getUsername(newEmail);

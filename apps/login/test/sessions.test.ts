@@ -9,7 +9,6 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { decodeJwt } from "jose";
 import type { Page } from "playwright-core";
 
-import { createSecrets, readSecrets } from "../src/server/config.js";
 import {
   CONCURRENCY,
   createAddress,
@@ -179,7 +178,8 @@ describe("a link", { concurrency: CONCURRENCY }, () => {
       await submitForm(page, "Create the account", { "New password": PASSWORD });
       await device.continueFlow(page);
       const proof = await deployment.prove(await deployment.getUsername(email), PASSWORD);
-      if (ending === "a deletion") await new UserAgent(deployment).post("account/delete", proof);
+      const agent = await deployment.logIn({ email, password: PASSWORD });
+      if (ending === "a deletion") await agent.post("account/delete", proof);
       else await deployment.runCommand("set-address", email, createAddress());
       await waitForHeading(await device.open(unusedLink), "This link did not work");
     });
@@ -323,9 +323,16 @@ describe("the service", () => {
     const [path, newPath] = ["secrets.json", "new.json"].map((name) =>
       join(deployment.directory, name),
     ) as [string, string];
-    createSecrets(newPath);
-    const { signingKeys } = readSecrets(newPath);
-    writeFileSync(path, JSON.stringify({ ...JSON.parse(readFileSync(path, "utf8")), signingKeys }));
+    await deployment.runCommand(
+      "create-secrets",
+      `--config=${deployment.writeConfig({ secretsFile: newPath })}`,
+    );
+    const readSecrets = (path: string) =>
+      JSON.parse(readFileSync(path, "utf8")) as Record<string, unknown>;
+    writeFileSync(
+      path,
+      JSON.stringify({ ...readSecrets(path), signingKeys: readSecrets(newPath).signingKeys }),
+    );
     await deployment.restartInstances();
 
     const silent = await agent.authorize({ prompt: "none", id_token_hint: hint });

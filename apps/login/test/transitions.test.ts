@@ -322,7 +322,7 @@ function defineTests(database: DatabaseName): void {
       for (let count = 0; count < 3; count++) {
         const update = deployment.database.updateTable("grants").where("sid", "=", sid);
         await update.set({ expiry_time: 0 }).where("expiry_time", "is not", null).execute();
-        await agent.authorize();
+        await agent.redeem(await agent.authorize());
       }
       const query = deployment.database.selectFrom("grants").select("id").where("sid", "=", sid);
       assert.equal((await query.execute()).length, 2);

@@ -6,6 +6,10 @@ const TIMEOUT_MS = 30_000;
 const PROBE_TIMEOUT_MS = 3000;
 const NETWORK_MESSAGE = "The service cannot be reached. Check your connection and try again.";
 
+/** The operators' cap is per sliding hour, and they do not say when it has room again. */
+const CAP_MESSAGE =
+  "The service has reached its hourly limit for this step, and nothing was changed. Try again in an hour with a new link, or use your recovery code now.";
+
 const MESSAGES: Record<ApiError["code"] | SplitpassError["code"], string> = {
   invalid_request: "The request was invalid. Check what you entered.",
   invalid_input: "Check what you entered.",
@@ -18,9 +22,10 @@ const MESSAGES: Record<ApiError["code"] | SplitpassError["code"], string> = {
   not_granted: "This service does not offer that.",
   suspended: "This account is suspended. Contact support.",
   invalid_link: "This link has expired or was already used.",
+  link_claimed: "Another browser has begun to use this link. Continue there, or get a new link.",
   address_taken: "This address already has an account.",
   code_replaced: "A newer recovery code has replaced this one. Save the newer one instead.",
-  throttled: "There were too many wrong passwords for this account. Try again later.",
+  throttled: "There were too many wrong passwords for this account.",
   rate_limited: "There were too many requests from your network. Try again later.",
   internal_error: "The service failed. Try again.",
   unavailable: "The service is temporarily unavailable. Try again in a minute.",
@@ -84,10 +89,26 @@ export function explainInterruption(state: string): (error: unknown) => never {
   return (error) => {
     if (!isInterruption(error)) throw error;
     const cause = hasCode(error, "rate_limited", "throttled")
-      ? "There were too many attempts, so wait a few minutes."
+      ? `There were too many attempts, so wait ${formatDelay(error)}.`
       : "The connection or the service failed.";
     throw new FormError(`${state} ${cause} Submit the form again to finish.`);
   };
+}
+
+/** Returns a rejection handler that tells a throttled user the delay and the `alternative`. */
+export function explainThrottling(alternative: string): (error: unknown) => never {
+  return (error) => {
+    if (!hasCode(error, "throttled")) throw error;
+    throw new FormError(
+      `${MESSAGES.throttled} Try again in ${formatDelay(error)}, or ${alternative}.`,
+    );
+  };
+}
+
+function formatDelay(error: unknown): string {
+  const seconds = error instanceof SplitpassError ? error.retryAfterSeconds : undefined;
+  if (seconds === undefined) return "a few minutes";
+  return seconds <= 60 ? "a minute" : `${Math.ceil(seconds / 60)} minutes`;
 }
 
 /** Returns a rejection handler for the login after a new password, whose `state` no error undoes. */
@@ -114,8 +135,11 @@ export function explainUnknownOutcome(state: string): (error: unknown) => never 
 
 export async function describeError(error: unknown): Promise<string> {
   if (error instanceof FormError) return error.message;
+  if (hasCode(error, "throttled"))
+    return `${MESSAGES.throttled} Try again in ${formatDelay(error)}.`;
   if (error instanceof ApiError) return error.detail ?? MESSAGES[error.code];
   if (!(error instanceof SplitpassError)) console.error(error);
+  else if (error.subcode === "registrar_limited") return CAP_MESSAGE;
   else if (error.code === "invalid_input") {
     return `${error.message.replace(/^./, (letter) => letter.toUpperCase())}.`;
   } else if (error.code !== "unavailable") return MESSAGES[error.code];

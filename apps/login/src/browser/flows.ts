@@ -1,6 +1,6 @@
 // The steps behind the forms. Each flow can be repeated after a failure at any point.
 
-import { Client, type Token } from "splitpass";
+import { type Challenge, Client, type Token } from "splitpass";
 
 import { type AccountSummary, ApiError, type LoginContext } from "../protocol.js";
 import {
@@ -16,6 +16,8 @@ import { announceSession } from "./tab.js";
 
 export interface LoginResult {
   account: AccountSummary;
+  /** The redirect to the application, if the login has completed its request. */
+  location?: string;
   /** Present until the user has confirmed that it is saved. */
   recoveryCode?: string;
 }
@@ -30,6 +32,16 @@ export interface Migration {
 interface Admission {
   recoveryCode?: string;
   ticket?: string;
+  /** Default: a new one. */
+  challenge?: Challenge;
+}
+
+/** A reset by recovery code that has taken effect. */
+export interface CompletedReset {
+  username: string;
+  oldCode: string;
+  password: string;
+  recoveryCode: string;
 }
 
 const MAY_BE_SET = "Your password may have been set.";
@@ -55,7 +67,7 @@ export function loadClient(): Promise<Client> {
 }
 
 async function createClient(passwordPolicy?: { migration: boolean }): Promise<Client> {
-  const response = await fetch("/cluster.json");
+  const response = await fetch((document.getElementById("cluster") as HTMLLinkElement).href);
   if (!response.ok) throw new ApiError("unavailable");
   const cluster = await response.text();
   return Client.create({ cluster, audience: location.origin, relay: "/relay", passwordPolicy });
@@ -63,9 +75,11 @@ async function createClient(passwordPolicy?: { migration: boolean }): Promise<Cl
 
 /** Logs in to the cluster, and returns what the service needs to verify that. */
 export async function provePassword(username: string, password: string, admission?: Admission) {
-  const client = await loadClient();
-  const challenge = await post("challenge", {});
-  const session = await client.login(username, password, { challenge, ...admission });
+  const [client, challenge] = await Promise.all([
+    loadClient(),
+    admission?.challenge ?? post("challenge", {}),
+  ]);
+  const session = await client.login(username, password, { ...admission, challenge });
   const { token, proof, recoveryCode } = session;
   return { proof: { username, token, proof }, recoveryCode };
 }
@@ -77,9 +91,9 @@ export async function startSession(
   admission?: Admission,
 ): Promise<LoginResult> {
   const { proof, recoveryCode } = await provePassword(username, password, admission);
-  const account = await post("login", { ...proof, ...context });
+  const { location, ...account } = await post("login", { ...proof, ...context });
   announceSession(account);
-  return { account, recoveryCode };
+  return { account, location, recoveryCode };
 }
 
 export async function logOut(isEverywhere = false, username?: string): Promise<void> {
@@ -111,14 +125,20 @@ export async function redeemLink(
   });
 }
 
-export async function logInByLink(link: string, password: string) {
+/** With `knownUsername`, the login claims the link, so a failure leaves it to other browsers. */
+export async function logInByLink(link: string, password: string, knownUsername?: string) {
+  if (knownUsername) return startSession(knownUsername, password, { link });
   const { username, tickets } = await post("link/claim", { link });
   return startSession(username, password, { link }, { ticket: tickets.admit });
 }
 
 /** Returns a `Migration` if the legacy password is correct, but Splitpass cannot accept it. */
-export async function logIn(email: string, password: string, recoveryCode?: string) {
-  const { username, isLegacy } = await post("lookup", { email });
+export async function logIn(
+  email: string,
+  password: string,
+  { recoveryCode, authorizationRequest }: Admission & LoginContext,
+) {
+  const { username, isLegacy, challenge } = await post("lookup", { email });
   // The only request that carries a password. It never follows a failed login.
   const legacy = isLegacy
     ? await post("legacy/check", { email, password }).catch((error: unknown) => {
@@ -126,7 +146,8 @@ export async function logIn(email: string, password: string, recoveryCode?: stri
         if (!hasCode(error, "invalid_credentials")) throw error;
       })
     : undefined;
-  if (!legacy) return startSession(username, password, {}, { recoveryCode });
+  if (!legacy)
+    return startSession(username, password, { authorizationRequest }, { recoveryCode, challenge });
 
   const migration = { username, ...legacy };
   return migrate(migration, password, await createClient({ migration: true })).catch(
@@ -149,8 +170,28 @@ export async function migrate(
   return { ...result, recoveryCode: result.recoveryCode ?? recoveryCode };
 }
 
-/** Sets a password on the strength of a link: by a registration, a ticket or the recovery code. */
-export async function setPassword(link: string, password: string, oldCode?: string) {
+/** Throws if `password` is the account's address or `currentPassword`, as the cluster normalizes them. */
+export function checkNewPassword(password: string, email: string, currentPassword?: string): void {
+  const normalize = (text: string) => text.replace(/\p{Zs}/gu, " ").normalize();
+  const foldAddress = (text: string) => normalize(text).trim().toLowerCase();
+  if (foldAddress(password) === foldAddress(email)) {
+    throw new FormError("Choose a password other than your e-mail address.");
+  }
+  if (currentPassword !== undefined && normalize(password) === normalize(currentPassword)) {
+    throw new FormError("Choose a password other than your current one.");
+  }
+}
+
+/**
+ * Sets a password on the strength of a link: by a registration, a ticket or the recovery code.
+ * `onNewCode` gets the new recovery code before the login, which can fail.
+ */
+export async function setPassword(
+  link: string,
+  password: string,
+  oldCode: string,
+  onNewCode: (code: string) => void,
+) {
   const { username, subject, tickets } = await post("link/claim", { link });
   const client = await loadClient();
   const admission = { ticket: tickets.admit };
@@ -185,6 +226,7 @@ export async function setPassword(link: string, password: string, oldCode?: stri
   const recoveryCode = await writePassword().catch(
     explainWrongCredentials(oldCode ? WRONG_CODE : "The password could not be set. Try again."),
   );
+  if (recoveryCode) onNewCode(recoveryCode);
   const login = startSession(username, password, { link }, admission);
   const result = await (recoveryCode
     ? login.catch(explainFailedLogin(IS_SET))
@@ -196,19 +238,37 @@ export async function setPassword(link: string, password: string, oldCode?: stri
   return { ...result, recoveryCode: result.recoveryCode ?? recoveryCode };
 }
 
-/** The result has `refusal` if the password is set, but the service admits no login with it yet. */
-export async function recover(email: string, oldCode: string, password: string) {
+/** Returns `earlier` if it has used `oldCode`, which the operators would then call wrong. */
+export async function recover(
+  email: string,
+  oldCode: string,
+  password: string,
+  earlier?: CompletedReset,
+): Promise<CompletedReset> {
   const { username, canRecover } = await post("recovery/start", { email });
   if (!canRecover) throw new FormError("This service needs a confirmation by e-mail for that.");
+  if (earlier?.username === username && earlier.oldCode === oldCode) {
+    if (earlier.password === password) return earlier;
+    throw new FormError(
+      "An earlier submission has used this recovery code. Enter the password of that submission, or the new code.",
+    );
+  }
+  checkNewPassword(password, email);
   const recoveryCode = await resetByCode(username, oldCode, password).catch(
     explainWrongCredentials(WRONG_CODE),
   );
+  return { username, oldCode, password, recoveryCode };
+}
+
+/** The result has `refusal` if the service admits no login with the new password yet. */
+export async function logInAfterReset({ username, password, recoveryCode }: CompletedReset) {
   try {
     const result = await startSession(username, password);
     return { ...result, recoveryCode: result.recoveryCode ?? recoveryCode };
   } catch (error) {
-    if (!hasCode(error, "suspended", "link_required")) return explainFailedLogin(IS_SET)(error);
-    return { refusal: (error as ApiError).code, recoveryCode };
+    if (!hasCode(error, "suspended", "link_required", "throttled"))
+      return explainFailedLogin(IS_SET)(error);
+    return { refusal: (error as ApiError).code };
   }
 }
 

@@ -67,6 +67,14 @@ function renderPage(page: Page) {
 
 const dataElement = document.querySelector("meta[name=page-data]") as HTMLMetaElement;
 const { serviceName, page } = JSON.parse(dataElement.content) as PageData;
+// A reload must continue this request. It must not start another.
+if (page.name === "login" && location.pathname.startsWith("/oidc/")) {
+  history.replaceState(null, "", page.returnPath);
+}
+// The client starts while the user types. If that fails, the form's submission tries again.
+if (["login", "recover", "link"].includes(page.name) || "action" in page) {
+  loadClient().catch(() => undefined);
+}
 render(
   <ServiceName.Provider value={serviceName}>
     <header>{serviceName}</header>
@@ -74,10 +82,3 @@ render(
   </ServiceName.Provider>,
   document.body,
 );
-
-// The client starts while the user types. If that fails, the form's submission tries again.
-addEventListener("focusin", ({ target }) => {
-  if (target instanceof HTMLInputElement && target.form?.querySelector("[name$=password]")) {
-    loadClient().catch(() => undefined);
-  }
-});

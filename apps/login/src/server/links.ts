@@ -23,6 +23,8 @@ export interface Link {
   /** Absent from a sign-up link, whose account is created when the link is claimed. */
   accountId?: string;
   epoch: number;
+  /** A link to a new address ends with the sessions, because one of them requested it. */
+  sessionEpoch?: number;
   returnPath: string;
   isClaimed?: boolean;
 }
@@ -48,7 +50,7 @@ export class Links {
   readonly #activeLinks: Store<ActiveLink>;
   readonly #completions: Store<string>;
   readonly #quotas: Store<null>;
-  readonly #permits: Store<true>;
+  readonly #permits: Store<number>;
   readonly #browserCookie: BrowserCookie;
 
   constructor(
@@ -100,8 +102,15 @@ export class Links {
         throw new ApiError("rate_limited", detail);
       }
     }
-    const { id: accountId, link_epoch: epoch } = account;
-    const link: Link = { purpose: "address", email, accountId, epoch, returnPath: "/account" };
+    const { id: accountId, link_epoch: epoch, session_epoch: sessionEpoch } = account;
+    const link: Link = {
+      purpose: "address",
+      email,
+      accountId,
+      epoch,
+      sessionEpoch,
+      returnPath: "/account",
+    };
     // With this tag, the account's deletion deletes the link.
     await this.#links.set(token, link, LINK_LIFETIME_MS, account.email);
   }
@@ -121,20 +130,21 @@ export class Links {
   async inspect(request: Request, token: string): Promise<{ link: Link; account?: Account }> {
     const link = await this.#links.get(token);
     const claimant = await this.#claims.get(token);
-    if (!link || (claimant && claimant !== this.#getBrowserId(request))) {
-      throw new ApiError("invalid_link");
-    }
+    if (!link || claimant === ENDED_CLAIMANT) throw new ApiError("invalid_link");
     const account = link.accountId
       ? await this.accounts.findById(link.accountId)
       : (await this.accounts.lookUp(link.email)).account;
     const isCurrent = account ? account.link_epoch === link.epoch : !link.accountId;
-    if (!isCurrent) throw new ApiError("invalid_link");
+    const hasSession =
+      link.sessionEpoch === undefined || link.sessionEpoch === account?.session_epoch;
+    if (!isCurrent || !hasSession) throw new ApiError("invalid_link");
     if (claimant && account && link.purpose === "password") {
       const activeLink = await this.#activeLinks.get(getEpochKey(account));
       if (activeLink && activeLink.tokenHash !== hashSecret(token)) {
         throw new ApiError("invalid_link");
       }
     }
+    if (claimant && claimant !== this.#getBrowserId(request)) throw new ApiError("link_claimed");
     refuseSuspended(account);
     return { link, account };
   }
@@ -187,14 +197,20 @@ export class Links {
   /** Records that the browser has just shown control of the account's address or legacy password. */
   addPermit(request: Request, account: Account, evidence: "mail" | "legacy"): Promise<void> {
     const key = this.#getPermitKey(request, account, evidence);
-    return this.#permits.set(key, true, PERMIT_LIFETIME_MS, this.#getBrowserId(request));
+    return this.#permits.set(
+      key,
+      account.session_epoch,
+      PERMIT_LIFETIME_MS,
+      this.#getBrowserId(request),
+    );
   }
 
   async hasPermit(request: Request, account: Account, evidence: "mail" | "legacy") {
-    return (await this.#permits.get(this.#getPermitKey(request, account, evidence))) === true;
+    const key = this.#getPermitKey(request, account, evidence);
+    return (await this.#permits.get(key)) === account.session_epoch;
   }
 
-  /** Whatever ends an account's links also ends its permits. */
+  /** Whatever ends an account's links or sessions also ends its permits. */
   #getPermitKey(request: Request, { id, link_epoch }: Account, evidence: string): string {
     return JSON.stringify([this.#getBrowserId(request), id, link_epoch, evidence]);
   }

@@ -14,7 +14,7 @@ import { sendRequest } from "./connections.js";
 import { createGrant, revokeGrant } from "./grants.js";
 import { logError } from "./log.js";
 import { describeRequest } from "./metrics.js";
-import { createAdapter } from "./oidc-adapter.js";
+import { createAdapter, createRefreshTokenAdapter } from "./oidc-adapter.js";
 import type { HintVerifier } from "./oidc-hints.js";
 import { getEmailClaims, UNAVAILABLE_DESCRIPTION, USERINFO_PATH } from "./oidc-userinfo.js";
 import type { Pages } from "./pages.js";
@@ -37,8 +37,10 @@ const grantLookups = new WeakMap<object, ReturnType<Service["sessions"]["findByG
 export function createProvider(service: Service, pages: Pages, verifyHint: HintVerifier): Provider {
   const { config, secrets, database, sessions } = service;
   const provider: Provider = new Provider(config.origin, {
-    adapter: (model) =>
-      model === "Grant" ? createGrantAdapter(service) : createAdapter(database, model),
+    adapter(model) {
+      if (model === "RefreshToken") return createRefreshTokenAdapter(database);
+      return model === "Grant" ? createGrantAdapter(service) : createAdapter(database, model);
+    },
     // A notice without `sid` would also end the user's sessions in other browsers.
     clients: config.clients.map((client) => ({
       ...client,

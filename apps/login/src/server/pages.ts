@@ -26,10 +26,13 @@ export class Pages {
 
   render(page: Page): string {
     const data: PageData = { serviceName: this.service.config.name, page };
-    return this.#template.replace(/PAGE_DATA|OPERATOR_SOURCES/g, (name) =>
-      escapeHtml(
-        name === "PAGE_DATA" ? JSON.stringify(data) : this.service.cluster.operatorSources,
-      ),
+    const values: Record<string, string> = {
+      PAGE_DATA: JSON.stringify(data),
+      OPERATOR_SOURCES: this.service.cluster.operatorSources,
+      CLUSTER_URL: "/cluster.json",
+    };
+    return this.#template.replace(/PAGE_DATA|OPERATOR_SOURCES|CLUSTER_URL/g, (name) =>
+      escapeHtml(values[name]),
     );
   }
 

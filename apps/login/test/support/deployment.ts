@@ -4,7 +4,7 @@ import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { openSync, readFileSync, writeFileSync } from "node:fs";
 import { availableParallelism } from "node:os";
-import { join, resolve } from "node:path";
+import { join } from "node:path";
 
 import type { Browser, BrowserContextOptions } from "playwright-core";
 import { Client, type TicketAction, TicketIssuer } from "splitpass";
@@ -22,23 +22,21 @@ import {
 } from "../../../../sdk/test/support/processes.js";
 import { Inbox } from "../../src/development/inbox.js";
 import type { Api, LoginProof, MailKind } from "../../src/protocol.js";
-import type { ConfigFile } from "../../src/server/config.js";
-import { type Database, openDatabase } from "../../src/server/database.js";
+import type { ConfigFile } from "./config.js";
+import { connectToDatabase, type Database } from "./database.js";
 import { Device, readSubject, submitForm } from "./device.js";
 import { importLegacyFile, type LegacyUser, writeLegacyFile } from "./legacy.js";
 import type { Routes } from "./network.js";
 import { startPostgresql } from "./postgresql.js";
 import { NoticeReceiver } from "./notices.js";
-import { runProgram } from "./programs.js";
+import { APP_DIRECTORY, type Instance, runServerCommand, startInstance } from "./server.js";
 import { CLIENT_SECRET, UserAgent } from "./user-agent.js";
 
 export { NEW_PASSWORD, PASSWORD, waitUntil } from "../../../../sdk/test/support/processes.js";
 
-export const APP_DIRECTORY = resolve(import.meta.dirname, "../..");
-export { CLIENT_SECRET };
+export { APP_DIRECTORY, CLIENT_SECRET };
 export const NATIVE_REDIRECT_URI = "com.example.app:/callback";
 const METRICS_PORT_OFFSET = 32;
-const MAIN_PATH = join(APP_DIRECTORY, "dist/server/main.js");
 /** Runs the script in its first argument, with an offset to Authlib's clock for access tokens. */
 const APPLICATION_LAUNCHER = `
 import os, pathlib, runpy, sys, time, types
@@ -92,7 +90,7 @@ export class Deployment {
   applicationUrl = "";
   readonly #clockOffsetPath = join(this.directory, "clock-offset");
   #stopFunctions: (() => Promise<unknown>)[] = [];
-  #instances: { stop: () => Promise<unknown>; sendSignal: (signal: string) => unknown }[] = [];
+  #instances: Instance[] = [];
 
   async start({
     database,
@@ -159,6 +157,7 @@ export class Deployment {
           client_id: "native",
           application_type: "native",
           token_endpoint_auth_method: "none",
+          grant_types: ["authorization_code", "refresh_token"],
           redirect_uris: [NATIVE_REDIRECT_URI],
           post_logout_redirect_uris: [NATIVE_REDIRECT_URI],
         },
@@ -179,7 +178,7 @@ export class Deployment {
     }
     await this.startInstances();
     this.#stopFunctions.push(() => this.stopInstances());
-    this.database = await openDatabase(postgresql?.url ?? join(this.directory, "login.sqlite"));
+    this.database = connectToDatabase(postgresql?.url ?? join(this.directory, "login.sqlite"));
     this.#stopFunctions.push(() => this.database.destroy());
     if (!hasBrowser) return;
 
@@ -221,26 +220,41 @@ export class Deployment {
     return Promise.all(this.routes.instancePorts.map(readPage));
   }
 
+  /** Returns the sum of `splitpass_login_${series}` at all instances. */
+  async readMetric(series: string): Promise<number> {
+    const prefix = `splitpass_login_${series} `;
+    const lines = (await this.readMetrics()).join("\n").split("\n");
+    const values = lines.filter((line) => line.startsWith(prefix));
+    return values.reduce((sum, line) => sum + Number(line.slice(prefix.length)), 0);
+  }
+
   async restartInstances(changes: Partial<ConfigFile> = {}): Promise<void> {
     await this.stopInstances();
     Object.assign(this.config, changes);
     await this.startInstances();
   }
 
-  /** With `clockOffsetMs`, the instances' `Date.now` is that much ahead. */
+  /** With `clockOffsetMs`, the instances' wall clock is that much ahead. */
   async startInstances(clockOffsetMs = 0): Promise<void> {
-    const script = `const { now } = Date; Date.now = () => now() + ${clockOffsetMs};`;
-    const args = [`--import=data:text/javascript,${script}`, MAIN_PATH, "serve", "--config"];
-    const startInstance = (port: number) => {
-      const path = join(this.directory, `instance-${port}.json`);
-      writeFileSync(
-        path,
-        JSON.stringify({ ...this.config, port, metricsPort: port + METRICS_PORT_OFFSET }),
-      );
-      const options = { stdio: ["ignore", "pipe", openSync(this.logPath, "a")] };
-      return startServer(process.execPath, [...args, path], /Serving/, options);
-    };
-    this.#instances = await Promise.all(this.routes.instancePorts.map(startInstance));
+    this.#instances = await Promise.all(
+      this.routes.instancePorts.map((port) => this.startInstance(port, clockOffsetMs)),
+    );
+  }
+
+  /** Starts an instance that the caller must stop. */
+  startInstance(port: number, clockOffsetMs = 0): Promise<Instance> {
+    const path = this.writeConfig(
+      { port, metricsPort: port + METRICS_PORT_OFFSET },
+      `instance-${port}`,
+    );
+    return startInstance(path, openSync(this.logPath, "a"), clockOffsetMs);
+  }
+
+  /** Returns the path of a copy of the configuration with `changes`. */
+  writeConfig(changes: object, name = "other"): string {
+    const path = join(this.directory, `${name}.json`);
+    writeFileSync(path, JSON.stringify({ ...this.config, ...changes }));
+    return path;
   }
 
   async stopInstances(): Promise<void> {
@@ -248,8 +262,12 @@ export class Deployment {
     for (const status of statuses) assert.equal(status, 0);
   }
 
+  signalInstances(signal: NodeJS.Signals): void {
+    for (const { sendSignal } of this.#instances) sendSignal(signal);
+  }
+
   async killInstances(): Promise<void> {
-    for (const { sendSignal } of this.#instances) sendSignal("SIGKILL");
+    this.signalInstances("SIGKILL");
     await Promise.all(this.#instances.splice(0).map(({ stop }) => stop()));
   }
 
@@ -264,7 +282,7 @@ export class Deployment {
   }
 
   runCommand(...args: string[]) {
-    return runProgram(process.execPath, [MAIN_PATH, ...args], { cwd: this.directory });
+    return runServerCommand(this.directory, ...args);
   }
 
   createDevice(options?: BrowserContextOptions): Promise<Device> {

@@ -6,7 +6,7 @@ import { text } from "node:stream/consumers";
 import type { Api, Page, PageData } from "../../src/protocol.js";
 
 export const CLIENT_SECRET = "the example's secret";
-const CODE_VERIFIER = "v".repeat(43);
+export const CODE_VERIFIER = "v".repeat(43);
 const agent = new Agent({ keepAlive: true });
 
 export interface Site {
@@ -66,7 +66,12 @@ export class UserAgent {
     for (let redirectCount = 0; url.origin === this.site.origin; redirectCount++) {
       assert.ok(redirectCount < 10, `${url.href} redirects in a loop`);
       const { headers, body } = await this.send(url, { accept: "text/html" });
-      if (!headers.location) return { url, page: parsePage(body) };
+      if (!headers.location) {
+        const page = parsePage(body);
+        // The page replaces the URL of an authorization request, so that a reload continues it.
+        const isReplaced = page.name === "login" && url.pathname.startsWith("/oidc/");
+        return { url: isReplaced ? new URL(page.returnPath, url) : url, page };
+      }
       url = new URL(headers.location, url);
     }
     return { url };
@@ -76,6 +81,11 @@ export class UserAgent {
     const headers = { origin: this.site.origin, "content-type": "application/json" };
     const response = await this.send(`/api/${path}`, headers, JSON.stringify(body));
     return JSON.parse(response.body) as Api[Path][1] & { code?: string };
+  }
+
+  postForm(path: string, parameters: Record<string, string>, headers = {}) {
+    const contentType = { "content-type": "application/x-www-form-urlencoded" };
+    return this.send(path, { ...contentType, ...headers }, String(new URLSearchParams(parameters)));
   }
 
   createAuthorizationQuery(parameters: Record<string, string> = {}): URLSearchParams {
@@ -94,8 +104,9 @@ export class UserAgent {
     return this.navigate(`/oidc/authorize?${this.createAuthorizationQuery(parameters)}`);
   }
 
-  redeem({ url }: Destination): Promise<Tokens> {
+  redeem({ url }: Destination, clientId = "example"): Promise<Tokens> {
     return this.requestTokens({
+      client_id: clientId,
       grant_type: "authorization_code",
       code: url.searchParams.get("code") ?? assert.fail(`${url.href} has no code`),
       code_verifier: CODE_VERIFIER,
@@ -114,11 +125,8 @@ export class UserAgent {
   }
 
   async requestTokens(parameters: Record<string, string>, path = "/oidc/token"): Promise<Tokens> {
-    const headers = {
-      authorization: `Basic ${btoa(`example:${encodeURIComponent(CLIENT_SECRET)}`)}`,
-      "content-type": "application/x-www-form-urlencoded",
-    };
-    const { body } = await this.send(path, headers, String(new URLSearchParams(parameters)));
+    const authorization = `Basic ${btoa(`${parameters.client_id ?? "example"}:${encodeURIComponent(CLIENT_SECRET)}`)}`;
+    const { body } = await this.postForm(path, parameters, { authorization });
     return JSON.parse(body || "{}") as Tokens;
   }
 

@@ -11,13 +11,21 @@ import {
 import {
   explainFailedLogin,
   explainInterruption,
-  explainWrongCredentials,
+  explainThrottling,
+  FormError,
   hasCode,
   isInterruption,
   post,
 } from "../api.js";
 import { AddressField, Form, PasswordField, View } from "../components.js";
-import { loadClient, logOut, provePassword, replaceRecoveryCode, startSession } from "../flows.js";
+import {
+  checkNewPassword,
+  loadClient,
+  logOut,
+  provePassword,
+  replaceRecoveryCode,
+  startSession,
+} from "../flows.js";
 import { announceSession, useSession } from "../tab.js";
 import {
   completeLogin,
@@ -38,7 +46,10 @@ const ACTIONS = {
   delete: { title: "Delete your account", ActionForm: DeleteForm },
 };
 
-const explainWrongPassword = explainWrongCredentials("The password is wrong.");
+function explainWrongPassword(error: unknown, message = "The password is wrong."): never {
+  if (hasCode(error, "invalid_credentials")) throw new FormError(message);
+  return explainThrottling('choose a new one with "Forgot your password?"')(error);
+}
 
 export function AccountPage(
   props: Props & { action?: AccountAction; needsLink: boolean; application?: Application },
@@ -52,7 +63,10 @@ export function AccountPage(
   return (
     <View title={title}>
       <ActionForm account={account} />
-      <a href="/account">Back to your account</a>
+      <p class="links">
+        <a href="/account">Back to your account</a>
+        <a href="/forgot-password">Forgot your password?</a>
+      </p>
     </View>
   );
 }
@@ -98,6 +112,7 @@ function PasswordForm({ account: { email, username } }: Props) {
         }
       }
     }
+    checkNewPassword(newPassword, email, oldPassword);
     const options = await post("account/change-ticket", { username });
     const client = await loadClient();
     await client.changePassword(username, oldPassword, newPassword, options).catch((error) => {
@@ -105,7 +120,7 @@ function PasswordForm({ account: { email, username } }: Props) {
         sentChange.current = { password: newPassword, state: "Your password may have changed." };
         explainInterruption(sentChange.current.state)(error);
       }
-      explainWrongCredentials("The current password is wrong.")(error);
+      explainWrongPassword(error, "The current password is wrong.");
     });
     sentChange.current = { password: newPassword, state: "Your password was changed." };
     return startSession(username, newPassword).catch(explainFailedLogin(sentChange.current.state));

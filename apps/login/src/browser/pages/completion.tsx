@@ -21,7 +21,8 @@ export async function completeLogin(
     await keepCode(recoveryCode, account, returnPath);
     return <RecoveryCodeView code={recoveryCode} account={account} returnPath={returnPath} />;
   }
-  if (isCodeSettled(result.account) || returnPath === "/account/recovery-code") return returnPath;
+  if (isCodeSettled(result.account)) return result.location ?? returnPath;
+  if (returnPath === "/account/recovery-code") return returnPath;
   return <MissingCodeView account={result.account} returnPath={returnPath} />;
 }
 
@@ -87,6 +88,16 @@ export function CodeText({ code, email }: { code: string; email: string }) {
       <a download="recovery-code.txt" href={`data:text/plain,${encodeURIComponent(fileText)}`}>
         Download it as a file
       </a>
+    </>
+  );
+}
+
+/** A form that has created a recovery code shows it while the login that follows fails. */
+export function NewCodeNotice({ code, email }: { code: string; email: string }) {
+  return (
+    <>
+      <p>Save this new recovery code. Any earlier one no longer works.</p>
+      <CodeText code={code} email={email} />
     </>
   );
 }

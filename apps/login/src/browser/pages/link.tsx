@@ -6,19 +6,21 @@ import { type Api, getPagePath } from "../../protocol.js";
 import {
   describeError,
   explainInterruption,
+  explainThrottling,
   explainWrongCredentials,
   hasCode,
   post,
 } from "../api.js";
 import { AddressField, CodeField, Form, PasswordField, View } from "../components.js";
 import {
+  checkNewPassword,
   ExistingPasswordError,
   logInByLink,
   type LoginResult,
   redeemLink,
   setPassword,
 } from "../flows.js";
-import { completeLogin } from "./completion.js";
+import { completeLogin, NewCodeNotice } from "./completion.js";
 
 type Details = Api["link/inspect"][1];
 
@@ -40,7 +42,7 @@ export function LinkPage() {
     post("link/inspect", { link }).then(
       (details) => setState({ details }),
       async (error) =>
-        setState({ error: await describeError(error), isInvalid: hasCode(error, "invalid_link") }),
+        setState({ error: await describeError(error), isInvalid: isUnusable(error) }),
     );
   }, [link]);
 
@@ -48,8 +50,8 @@ export function LinkPage() {
     const LinkView = state.details.purpose === "password" ? PasswordView : LoginView;
     return <LinkView link={link} {...state.details} />;
   }
-  if (state.isInvalid) return <InvalidLinkView link={link} />;
   if (!state.error) return <View title="Checking your link" />;
+  if (state.isInvalid) return <InvalidLinkView link={link} reason={state.error} />;
   return (
     <View title="Your link could not be checked">
       <p role="alert">{state.error}</p>
@@ -60,10 +62,14 @@ export function LinkPage() {
   );
 }
 
-function InvalidLinkView({ link }: { link: string }) {
+function isUnusable(error: unknown): boolean {
+  return hasCode(error, "invalid_link", "link_claimed");
+}
+
+function InvalidLinkView({ link, reason }: { link: string; reason: string }) {
   return (
     <View title="This link did not work">
-      <p role="alert">It has expired or was already used.</p>
+      <p role="alert">{reason}</p>
       <p class="links">
         <a href="/account">Log in</a>
         <a href={getRetryPath(link)}>Get a new link</a>
@@ -88,8 +94,8 @@ async function finishLink(
     const result = await redeemLink(link, password, COMPLETED_STATES[purpose], runFlow);
     return await completeLogin(result, returnPath);
   } catch (error) {
-    if (hasCode(error, "invalid_link")) return <InvalidLinkView link={link} />;
-    throw error;
+    if (!isUnusable(error)) throw error;
+    return <InvalidLinkView link={link} reason={await describeError(error)} />;
   }
 }
 
@@ -101,17 +107,22 @@ function PasswordView({
   needsRecoveryCode,
 }: Details & { link: string }) {
   const [hasCodeField, setHasCodeField] = useState(needsRecoveryCode);
+  const [newCode, setNewCode] = useState<string>();
   function submit(getValue: (name: string) => string) {
     const password = getValue("new-password");
+    checkNewPassword(password, email);
+    let createdCode: string | undefined;
     return finishLink(link, password, { purpose: "password", returnPath }, () =>
-      setPassword(link, password, getValue("code")),
+      setPassword(link, password, getValue("code"), (code) => (createdCode = code)),
     ).catch((error: unknown) => {
+      if (createdCode) setNewCode(createdCode);
       if (error instanceof ExistingPasswordError) setHasCodeField(true);
       throw error;
     });
   }
   return (
     <View title={isSignUp ? "Choose a password" : "Choose a new password"}>
+      {newCode && <NewCodeNotice code={newCode} email={email} />}
       <Form button={isSignUp ? "Create the account" : "Set the password"} onSubmit={submit}>
         <AddressField value={email} />
         {hasCodeField && <CodeField isOptional={!needsRecoveryCode} />}
@@ -127,13 +138,16 @@ function PasswordView({
   );
 }
 
-function LoginView({ link, email, returnPath, purpose }: Details & { link: string }) {
+function LoginView({ link, email, returnPath, purpose, username }: Details & { link: string }) {
   const isAddress = purpose === "address";
   function submit(password: string) {
     const result = finishLink(link, password, { purpose, returnPath }, () =>
-      logInByLink(link, password),
+      logInByLink(link, password, isAddress ? username : undefined),
     ).catch(explainWrongCredentials("The password is wrong."));
-    return isAddress ? result.catch(explainInterruption("Your address may have changed.")) : result;
+    if (!isAddress) return result;
+    return result
+      .catch(explainThrottling("open this link in the browser from which you requested it"))
+      .catch(explainInterruption("Your address may have changed."));
   }
   return (
     <View title={isAddress ? "Confirm your new address" : "Enter your password"}>

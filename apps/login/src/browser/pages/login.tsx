@@ -1,30 +1,38 @@
 // The pages for a user who is not logged in.
 
 import type { ComponentChildren, VNode } from "preact";
+import { useRef, useState } from "preact/hooks";
 import { SplitpassError } from "splitpass";
 
 import { getPagePath } from "../../protocol.js";
 import { explainWrongCredentials, FormError, hasCode, post } from "../api.js";
 import { AddressField, CodeField, Form, PasswordField, View } from "../components.js";
 import {
+  checkNewPassword,
+  type CompletedReset,
   IS_SET,
   loadClient,
   logIn,
+  logInAfterReset,
   type LoginResult,
   migrate,
   type Migration,
   recover,
 } from "../flows.js";
-import { CodeText, completeLogin, requestLink } from "./completion.js";
+import { CodeText, completeLogin, NewCodeNotice, requestLink } from "./completion.js";
 
 interface Props {
   returnPath: string;
 }
 
-export function LoginPage({ returnPath }: Props) {
+export function LoginPage({
+  returnPath,
+  authorizationRequest,
+}: Props & { authorizationRequest?: string }) {
   async function submit(email: string, password: string): Promise<VNode | string> {
     try {
-      return await continueLogin(await logIn(email, password), email, returnPath);
+      const result = await logIn(email, password, { authorizationRequest });
+      return await continueLogin(result, email, returnPath);
     } catch (error) {
       reportFailure(email, error);
       const props = { email, returnPath };
@@ -93,13 +101,30 @@ export function ForgotPasswordPage({ returnPath }: Props) {
 }
 
 export function RecoverPage({ returnPath }: Props) {
+  const lastReset = useRef<CompletedReset>(undefined);
+  const [notice, setNotice] = useState<VNode>();
   async function submit(getValue: (name: string) => string) {
     const email = getValue("email");
-    const result = await recover(email, getValue("code"), getValue("new-password"));
+    const reset = await recover(
+      email,
+      getValue("code"),
+      getValue("new-password"),
+      lastReset.current,
+    );
+    lastReset.current = reset;
+    const newCode = <NewCodeNotice code={reset.recoveryCode} email={email} />;
+    const result = await logInAfterReset(reset).catch((error: unknown) => {
+      setNotice(newCode);
+      throw error;
+    });
     if (!("refusal" in result)) return completeLogin(result, returnPath);
-    const state = <p>{IS_SET} Your earlier password and recovery code no longer work.</p>;
-    if (result.refusal === "link_required") {
-      // The login by link shows the new code from the browser's backup.
+    const state = (
+      <>
+        <p>{IS_SET}</p>
+        {newCode}
+      </>
+    );
+    if (result.refusal !== "suspended") {
       return (
         <ConfirmationView email={email} returnPath={returnPath}>
           {state}
@@ -109,13 +134,13 @@ export function RecoverPage({ returnPath }: Props) {
     return (
       <View title="This account is suspended">
         {state}
-        <p>Save this new recovery code, and then contact support.</p>
-        <CodeText code={result.recoveryCode} email={email} />
+        <p>Then contact support.</p>
       </View>
     );
   }
   return (
     <View title="Use your recovery code">
+      {notice}
       <Form button="Set the password" onSubmit={submit}>
         <AddressField />
         <CodeField />
@@ -172,8 +197,10 @@ export function ConfirmationView(props: Props & { email: string; children?: Comp
 
 function continueLogin(result: LoginResult | Migration, email: string, returnPath: string) {
   if ("account" in result) return completeLogin(result, returnPath);
-  const submit = async (password: string) =>
-    completeLogin(await migrate(result, password), returnPath);
+  const submit = async (password: string) => {
+    checkNewPassword(password, email);
+    return completeLogin(await migrate(result, password), returnPath);
+  };
   return (
     <View title="Choose a new password">
       <p>Your password is correct, but it has a length or a character that we no longer support.</p>
@@ -191,7 +218,7 @@ function ThrottledView({
   returnPath,
 }: Props & { email: string; password: string }) {
   async function submitCode(code: string) {
-    const result = await logIn(email, password, code).catch((error: unknown) => {
+    const result = await logIn(email, password, { recoveryCode: code }).catch((error: unknown) => {
       // The operators answer a wrong code as they answer a right one whose attempts are used up.
       if (hasCode(error, "throttled")) {
         throw new FormError(

@@ -40,7 +40,7 @@ export function addAccountRoutes(api: ApiRouter, service: Service): void {
     });
   }
 
-  /** Calls `run` with the locked row of a login that the page has just made. */
+  /** Calls `run` with the locked row of the session's user, who has just shown the password. */
   async function runWithPassword<T>(
     request: Request,
     proof: LoginProof,
@@ -51,6 +51,9 @@ export function addAccountRoutes(api: ApiRouter, service: Service): void {
       const row = await transaction.accounts.lockRow("username", proof.username);
       if (row?.subject !== subject) throw new ApiError("invalid_credentials");
       refuseSuspended(row);
+      // A repeated deletion has no session left.
+      if (isLive(row))
+        checkOwner((await transaction.sessions.findUnconfirmed(request))?.account, row.username);
       return run(transaction, row);
     });
   }

@@ -34,7 +34,8 @@ export function addLinkRoutes(api: ApiRouter, service: Service): void {
     const { purpose, email, returnPath } = link;
     const isSignUp = !account?.subject && !account?.has_legacy_account;
     const needsRecoveryCode = Boolean(account?.subject) && !cluster.isGranted("reset");
-    return { purpose, email, returnPath, isSignUp, needsRecoveryCode };
+    const username = purpose === "address" ? account?.username : undefined;
+    return { purpose, email, returnPath, isSignUp, needsRecoveryCode, username };
   });
 
   // The tickets are issued under the account's lock, so they are older than a later claim's write.

@@ -32,7 +32,7 @@ export function addLoginRoutes(api: ApiRouter, service: Service): void {
     const { account, username } = await accounts.lookUp(email);
     const isPending = await legacy?.isPending(getLegacyId(account, username));
     const isLegacy = isPending === true && !account?.subject;
-    return { username, isLegacy };
+    return { username, isLegacy, challenge: await cluster.verifier.createChallenge() };
   });
 
   api.addRoute("recovery/start", z.object({ email: addressSchema }), async ({ email }) => {
@@ -169,9 +169,10 @@ async function recordPassword(
     : (claims.rst ?? 0) > account.generation;
   const needsLink = account.is_link_required || (isResetByTicket && account.is_reset_guarded);
   // Anyone can learn a username, and another registrar or an open sign-up could register it.
+  const hasMailPermit = await links.hasPermit(request, account, "mail");
   const isAuthorized =
     (claims.sub === account.subject && !needsLink) ||
-    (await links.hasPermit(request, account, "mail")) ||
+    hasMailPermit ||
     (isUnmoved(account) && !needsLink && (await links.hasPermit(request, account, "legacy")));
   if (!isAuthorized) throw new ApiError("link_required");
 
@@ -184,6 +185,7 @@ async function recordPassword(
     ...(!account.is_change_pending && { code_serial: getLatestCodeSerial(account) + 1 }),
     ...(account.has_legacy_account && { cleanup_time: Date.now() + 60_000 }),
   });
+  if (hasMailPermit) await links.addPermit(request, updated, "mail");
   // A link that has set this password is spent, whichever login follows. A password change alone
   // ends no link, or a thief could keep the owner from resetting it.
   const activeLink = await links.findActiveLink(request, account);

@@ -1,0 +1,18 @@
+/** The keys of `login.json` that tests set. */
+export interface ConfigFile {
+  origin: string;
+  name?: string;
+  database?: string;
+  clusterFile?: string;
+  registrarKeyFile?: string;
+  relay: string;
+  mail: { url: string; from: string };
+  clients: Record<string, unknown>[];
+  rateLimits?: Record<string, number>;
+  legacy?: { migrationKeyFile: string; table: string; decoyFraction?: number };
+}
+
+/** How many unused links of one kind an address can have. */
+export const MAILS_PER_ADDRESS = 3;
+/** How many links a new address gets in an hour from all accounts together. */
+export const MAILS_PER_NEW_ADDRESS = 15;

@@ -1,0 +1,45 @@
+// The server under test. SPLITPASS_LOGIN_BINARY names its program, by default the Node.js one.
+
+import assert from "node:assert/strict";
+import { join, resolve } from "node:path";
+
+import { startServer } from "../../../../sdk/test/support/processes.js";
+import { runProgram } from "./programs.js";
+
+export const APP_DIRECTORY = resolve(import.meta.dirname, "../..");
+/** The working directory of `serve`, which finds its page from there. */
+export const ROOT_DIRECTORY = resolve(APP_DIRECTORY, "../..");
+export const SERVER_PROGRAM = resolve(
+  ROOT_DIRECTORY,
+  process.env.SPLITPASS_LOGIN_BINARY ?? join(APP_DIRECTORY, "dist/server/main.js"),
+);
+export const IS_NODE_SERVER = SERVER_PROGRAM.endsWith(".js");
+/** The options of a test that the Node.js server fails. */
+export const RUST_SERVER_ONLY = { skip: IS_NODE_SERVER && "needs the Rust server" };
+
+/** Runs a command in `directory`, and rejects with its `code` and `stderr` unless it succeeds. */
+export function runServerCommand(directory: string, ...args: string[]) {
+  return runProgram(SERVER_PROGRAM, args, { cwd: directory });
+}
+
+export type Instance = Awaited<ReturnType<typeof startServer>>;
+
+/** Runs `serve` with a wall clock that is `clockOffsetMs` ahead, and waits until it listens. */
+export function startInstance(configPath: string, logDescriptor: number, clockOffsetMs = 0) {
+  return startServer(SERVER_PROGRAM, ["serve", "--config", configPath], /Serving/, {
+    cwd: ROOT_DIRECTORY,
+    stdio: ["ignore", "pipe", logDescriptor],
+    env: { ...process.env, ...(clockOffsetMs !== 0 && createClockEnvironment(clockOffsetMs)) },
+  });
+}
+
+function createClockEnvironment(offsetMs: number) {
+  return {
+    LD_PRELOAD: process.env.FAKETIME_LIBRARY ?? assert.fail("scripts/test sets FAKETIME_LIBRARY"),
+    FAKETIME: `${offsetMs < 0 ? "" : "+"}${Math.round(offsetMs / 1000)}`,
+    FAKETIME_DONT_FAKE_MONOTONIC: "1",
+    // libfaketime otherwise shortens the waits of condition variables on the monotonic clock.
+    FAKETIME_FORCE_MONOTONIC_FIX: "0",
+    NO_FAKE_STAT: "1",
+  };
+}
