@@ -1,6 +1,6 @@
 //! Stands for the load balancer, or the DNS records, that put several relays behind one URL.
 //!
-//! It repeats no request. A client sees the error or the silence of a relay that dies, and its next
+//! Each relay serves an equal, contiguous part of the ranges that clients name in the URL. It repeats no request. A client sees the error or the silence of a relay that dies, and its next
 //! request goes to another relay.
 
 use std::sync::Arc;
@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom as _;
 use splitpass_client_core::{CarrierError, Carriers, PlatformFuture};
-use splitpass_protocol::transport::{RELAY_PATH, RelayRequest};
+use splitpass_protocol::transport::{
+    RELAY_PATH, RELAY_RANGE_COUNT, RELAY_RANGE_PLACEHOLDER, RelayRequest,
+};
 use splitpass_sim::hooks::PlatformHooks;
 
 /// A relay that has requests and responds to none for this long is down.
@@ -17,7 +19,7 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(200);
 /// How often a relay that is down gets an empty request, and how long its response is awaited.
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Spreads the requests to the first relay's URL over all relays.
+/// Spreads the requests to [`Self::build_client_url`] over all relays.
 #[derive(Clone)]
 pub(super) struct RelayBalancer(Arc<[Relay]>);
 
@@ -45,6 +47,16 @@ impl RelayBalancer {
         };
         (urls.len() > 1).then(|| Self(urls.iter().map(create_relay).collect()))
     }
+
+    /// Returns the relay's URL for the clients' configuration.
+    pub(super) fn build_client_url(urls: &[String]) -> Option<String> {
+        let url = urls.first()?.trim_end_matches('/');
+        Some(if urls.len() > 1 {
+            format!("{url}/{RELAY_RANGE_PLACEHOLDER}")
+        } else {
+            url.to_owned()
+        })
+    }
 }
 
 impl Relay {
@@ -55,10 +67,11 @@ impl Relay {
 
 impl BalancedCarriers {
     /// Keeps the operation's relay while that is up.
-    fn select_relay(&self, now: Instant) -> usize {
+    fn select_relay(&self, range: Option<u8>, now: Instant) -> usize {
         let (relays, mut relay_index) = (&self.balancer.0, self.relay_index.lock());
         let is_up = |index: &usize| relays[*index].is_up(now);
         let index = (relay_index.filter(is_up))
+            .or_else(|| range.map(|range| draw_relay(range, relays.len())).filter(is_up))
             .or_else(|| (0..relays.len()).filter(is_up).choose(&mut rand::rng()))
             .unwrap_or_else(|| rand::random_range(0..relays.len()));
         *relay_index.insert(index)
@@ -94,6 +107,12 @@ impl BalancedCarriers {
     }
 }
 
+/// Returns the index of one of the relays whose part overlaps `range`, in proportion to the overlap.
+fn draw_relay(range: u8, relay_count: usize) -> usize {
+    let position = usize::from(range) * relay_count + rand::random_range(0..relay_count);
+    position / usize::from(RELAY_RANGE_COUNT)
+}
+
 impl PlatformHooks for RelayBalancer {
     fn wrap_carriers(&self, inner: Box<dyn Carriers>) -> Box<dyn Carriers> {
         Box::new(BalancedCarriers { inner, balancer: self.clone(), relay_index: Mutex::default() })
@@ -123,15 +142,32 @@ impl Carriers for BalancedCarriers {
         body: Vec<u8>,
         protocol: Option<String>,
     ) -> PlatformFuture<Result<Vec<u8>, CarrierError>> {
-        if url.strip_suffix(RELAY_PATH) != Some(&self.balancer.0[0].url) {
+        let path = url.strip_prefix(&self.balancer.0[0].url).and_then(|it| it.strip_prefix('/'));
+        let Some(range) = path.and_then(|path| path.strip_suffix(RELAY_PATH)) else {
             return self.inner.post_with_protocol(url, body, protocol);
-        }
+        };
         let now = Instant::now();
         self.spawn_health_checks(now);
-        self.post_to_relay(self.select_relay(now), body, now)
+        self.post_to_relay(self.select_relay(u8::from_str_radix(range, 16).ok(), now), body, now)
     }
 
     fn preconnect(&self, url: &str) {
         self.inner.preconnect(url);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn range_goes_only_to_the_relays_that_overlap_it() {
+        let list_relays = |range, relay_count| {
+            Vec::from_iter(BTreeSet::from_iter((0..1000).map(|_| draw_relay(range, relay_count))))
+        };
+        assert_eq!([list_relays(0, 32), list_relays(15, 32)], [[0, 1], [30, 31]]);
+        assert_eq!([4, 5, 6].map(|range| list_relays(range, 3)), [&[0][..], &[0, 1], &[1]]);
     }
 }
