@@ -46,6 +46,16 @@ pub trait Signable {
         operator: OperatorIndex,
         key_epoch: u32,
     ) -> Vec<u8>;
+
+    /// Returns [`Self::build_signing_input`] for each of `signatures`.
+    fn build_signing_inputs(
+        &self,
+        cluster_id: &ClusterId,
+        signatures: &[OperatorSignature],
+    ) -> Vec<Vec<u8>> {
+        let inputs = signatures.iter();
+        inputs.map(|it| self.build_signing_input(cluster_id, it.operator, it.key_epoch)).collect()
+    }
 }
 
 /// Implements [`Signable`] as `domain || 0x00 || cluster_id || Borsh(value)`.
@@ -168,12 +178,18 @@ impl BorshDeserialize for Authorization {
 impl SessionClaims {
     /// Returns the base64url JWS payload.
     pub fn encode_payload(&self) -> String {
-        URL_SAFE_NO_PAD.encode(serde_json::to_vec(self).expect("the claims have no map keys"))
+        let mut json = Vec::with_capacity(1024);
+        serde_json::to_writer(&mut json, self).expect("the claims have no map keys");
+        URL_SAFE_NO_PAD.encode(json)
     }
 
     /// Returns the base64url JWS protected header of one signature.
     pub fn encode_protected_header(operator: OperatorIndex, key_epoch: u32) -> String {
         URL_SAFE_NO_PAD.encode(format!(r#"{{"alg":"EdDSA","kid":"{operator}.{key_epoch}"}}"#))
+    }
+
+    fn prepend_header(operator: OperatorIndex, key_epoch: u32, payload: &str) -> Vec<u8> {
+        [&Self::encode_protected_header(operator, key_epoch), payload].join(".").into_bytes()
     }
 }
 
@@ -185,9 +201,20 @@ impl Signable for SessionClaims {
         operator: OperatorIndex,
         key_epoch: u32,
     ) -> Vec<u8> {
-        [Self::encode_protected_header(operator, key_epoch), self.encode_payload()]
-            .join(".")
-            .into_bytes()
+        Self::prepend_header(operator, key_epoch, &self.encode_payload())
+    }
+
+    /// Encodes the payload once, which takes as long as verifying a signature.
+    fn build_signing_inputs(
+        &self,
+        _: &ClusterId,
+        signatures: &[OperatorSignature],
+    ) -> Vec<Vec<u8>> {
+        let payload = self.encode_payload();
+        signatures
+            .iter()
+            .map(|it| Self::prepend_header(it.operator, it.key_epoch, &payload))
+            .collect()
     }
 }
 
@@ -228,6 +255,19 @@ impl Signable for Statement {
             Self::Session(claims) => claims.build_signing_input(cluster_id, operator, key_epoch),
             Self::Write(authorization) => {
                 authorization.build_signing_input(cluster_id, operator, key_epoch)
+            }
+        }
+    }
+
+    fn build_signing_inputs(
+        &self,
+        cluster_id: &ClusterId,
+        signatures: &[OperatorSignature],
+    ) -> Vec<Vec<u8>> {
+        match self {
+            Self::Session(claims) => claims.build_signing_inputs(cluster_id, signatures),
+            Self::Write(authorization) => {
+                authorization.build_signing_inputs(cluster_id, signatures)
             }
         }
     }

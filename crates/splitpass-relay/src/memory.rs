@@ -2,6 +2,7 @@
 
 use splitpass_protocol::OPERATOR_COUNT;
 use splitpass_protocol::message::MAX_REPLY_BYTES;
+use splitpass_server::service::read_memory_limit_bytes;
 
 /// TLS records, a partial request and socket buffers.
 const CONNECTION_BYTES: u64 = 128 << 10;
@@ -25,9 +26,9 @@ pub(crate) struct MemoryLimits {
 }
 
 impl MemoryLimits {
-    /// Returns the largest limits.
+    /// Divides the limit of the process's control group, or the machine's memory.
     pub(crate) fn read() -> Self {
-        Self::divide(u64::MAX)
+        Self::divide(read_memory_limit_bytes().unwrap_or(u64::MAX))
     }
 
     fn divide(limit_bytes: u64) -> Self {

@@ -42,7 +42,7 @@ pub use self::credential::{build_evaluation_context, compute_version_tag};
 pub use self::evaluations::CredentialId;
 pub(super) use self::password_proof::prove_attempts;
 pub use self::report::{AttemptReport, AttemptSummary, Capacity};
-pub(super) use self::session::check_session;
+pub(super) use self::session::check_sessions;
 pub use self::statistics::LoginStatistics;
 pub use self::transfer::ExportedAttempts;
 pub(super) use self::transfer::{delete_attempts, export_attempts, import_attempts};

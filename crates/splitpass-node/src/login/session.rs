@@ -1,7 +1,5 @@
 //! Session checks: whether the password of an earlier login is still current.
 
-use std::sync::Arc;
-
 use splitpass_protocol::cluster::{KeyPolicy, SignatureError};
 use splitpass_protocol::message::{Refusal, Response};
 use splitpass_protocol::statement::{Certified, SessionClaims};
@@ -11,21 +9,37 @@ use crate::Node;
 use crate::records::storage::RecordRow;
 use crate::takeover::SigningContext;
 
-/// Reports whether this operator knows of no password, reset or deletion later than the token's.
-pub(crate) async fn check_session(
-    node: &Arc<Node>,
+/// Reports for each token whether this operator knows of no later password, reset or deletion.
+pub(crate) fn check_sessions<'a>(
+    node: &Node,
+    tokens: impl Iterator<Item = &'a Certified<SessionClaims>> + Clone,
+) -> Vec<Result<Response, Refusal>> {
+    let cluster = node.get_cluster();
+    // Without the quorum, anyone could probe an account's existence and generation. A session outlasts
+    // the keys that signed its token, and may be newer than this node's.
+    let statements = tokens.clone().map(|token| (&token.statement, &token.signatures[..]));
+    let results = cluster.verify_statements(statements, KeyPolicy::Historical);
+    // The disk reads of all valid tokens overlap.
+    let prefetch_record = |(token, result): (&'a Certified<SessionClaims>, _)| match result {
+        _ if token.statement.cluster_id != *cluster.get_id() => Err(Refusal::InvalidProof),
+        Err(error @ SignatureError::UnknownKeyEpoch(..)) => {
+            Err(Refusal::NotReady(error.to_string()))
+        }
+        Err(_) => Err(Refusal::InvalidProof),
+        Ok(()) => {
+            node.store.prefetch_login(&token.statement.account.0);
+            Ok(token)
+        }
+    };
+    let valid_tokens: Vec<_> = tokens.zip(results).map(prefetch_record).collect();
+    valid_tokens.into_iter().map(|token| check_generation(node, token?)).collect()
+}
+
+fn check_generation(
+    node: &Node,
     certified: &Certified<SessionClaims>,
 ) -> Result<Response, Refusal> {
-    let (claims, cluster) = (&certified.statement, node.get_cluster());
-    // Without the quorum, anyone could probe an account's existence and generation.
-    if claims.cluster_id != *cluster.get_id() {
-        return Err(Refusal::InvalidProof);
-    }
-    // A session outlasts the keys that signed its token, and may be newer than this node's.
-    cluster.verify_quorum(certified, KeyPolicy::Historical).map_err(|error| match error {
-        SignatureError::UnknownKeyEpoch(..) => Refusal::NotReady(error.to_string()),
-        _ => Refusal::InvalidProof,
-    })?;
+    let claims = &certified.statement;
     let guard = node.lock_account(&claims.account);
     let (epochs, record) =
         (guard.check_serving()?, credential::load_record(node, &claims.account)?);

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use futures::FutureExt as _;
 use splitpass_crypto::{SymmetricKey, decapsulate_batch};
-use splitpass_protocol::message::{Reply, Request};
+use splitpass_protocol::message::{Refusal, Reply, Request, Response};
+use splitpass_protocol::statement::{Certified, SessionClaims};
 use splitpass_protocol::transport::{Hint, ReplyBody, ReplyPacket, RequestBody, RequestPacket};
 
 use super::channels::{self, KeySource, Plaintext, ReplySlot};
@@ -61,6 +62,8 @@ struct Pass<'a, I: Ingress> {
     ingress: &'a Arc<I>,
     /// The starts and finishes for this node's partitions.
     rounds: Vec<(Exchange<I>, Round)>,
+    /// The session checks for them.
+    checks: Vec<(Exchange<I>, Certified<SessionClaims>)>,
 }
 
 type Nonce = [u8; SymmetricKey::NONCE_LENGTH];
@@ -68,7 +71,7 @@ type Nonce = [u8; SymmetricKey::NONCE_LENGTH];
 /// Serves the jobs that have left the queue together.
 pub(super) fn serve_jobs<I: Ingress>(ingress: &Arc<I>, jobs: Vec<(Job<I>, Verdict)>) {
     let node = ingress.get_node();
-    let mut pass = Pass { ingress, rounds: Vec::with_capacity(jobs.len()) };
+    let mut pass = Pass { ingress, rounds: Vec::with_capacity(jobs.len()), checks: Vec::new() };
     let (mut first_packets, mut key_exchanges) = (Vec::new(), Vec::new());
     for (job, verdict) in jobs {
         match (job.0, verdict) {
@@ -103,19 +106,28 @@ pub(super) fn serve_jobs<I: Ingress>(ingress: &Arc<I>, jobs: Vec<(Job<I>, Verdic
         pass.accept_packet(*queued, permit, plaintext);
     }
 
-    if pass.rounds.is_empty() {
-        return;
+    if !pass.rounds.is_empty() {
+        for results in login::serve_rounds(node, pass.rounds, Hop::Client) {
+            let ingress = Arc::clone(ingress);
+            let end = async move { end_exchanges(&*ingress, results.await.into_iter()) };
+            node.environment.spawn(Box::pin(end));
+        }
     }
-    for results in login::serve_rounds(node, pass.rounds, Hop::Client) {
-        let ingress = Arc::clone(ingress);
-        node.environment.spawn(Box::pin(async move {
-            let (results, node) = (results.await, ingress.get_node());
-            let mut nonces = vec![Nonce::default(); results.len()];
-            node.environment.fill_random(nonces.as_flattened_mut());
-            for ((exchange, result), nonce) in results.into_iter().zip(&nonces) {
-                exchange.end(&ingress, &node.build_reply(result), nonce);
-            }
-        }));
+    // Checks write nothing, so they run while the log syncs.
+    if !pass.checks.is_empty() {
+        let results = login::check_sessions(node, pass.checks.iter().map(|(_, token)| token));
+        end_exchanges(&**ingress, pass.checks.into_iter().map(|it| it.0).zip(results));
+    }
+}
+
+fn end_exchanges<I: Ingress>(
+    ingress: &I,
+    results: impl ExactSizeIterator<Item = (Exchange<I>, Result<Response, Refusal>)>,
+) {
+    let (node, mut nonces) = (ingress.get_node(), vec![Nonce::default(); results.len()]);
+    node.environment.fill_random(nonces.as_flattened_mut());
+    for ((exchange, result), nonce) in results.zip(&nonces) {
+        exchange.end(ingress, &node.build_reply(result), nonce);
     }
 }
 
@@ -195,11 +207,12 @@ impl<I: Ingress> Pass<'_, I> {
                 ingress.record_packet(origin.class, PacketResult::Served);
                 return sender.slot.send_once(None);
             };
-            Pass { ingress: &ingress, rounds: Vec::new() }.dispatch_request(write, sender);
+            Pass { ingress: &ingress, rounds: Vec::new(), checks: Vec::new() }
+                .dispatch_request(write, sender);
         }));
     }
 
-    /// Adds a start or a finish to the batch, and spawns a task for anything else.
+    /// Adds a start, a finish or a session check to the batch, and spawns a task for anything else.
     fn dispatch_request(&mut self, request: Request, sender: Sender) {
         let is_authorization = match &request {
             Request::Finish(finish) => finish.expiry.is_some(),
@@ -224,6 +237,9 @@ impl<I: Ingress> Pass<'_, I> {
             }
             (None, Request::Finish(request)) if is_local => {
                 return self.rounds.push((exchange, Round::Finish(request)));
+            }
+            (None, Request::CheckSession(token)) if is_local => {
+                return self.checks.push((exchange, token));
             }
             (None, request) => {
                 let node = Arc::clone(node);

@@ -82,7 +82,7 @@ impl Node {
                 Box::pin(login::prove_attempts(self, account, &proofs)).await
             }
             Request::CheckSession(certified) => {
-                Box::pin(login::check_session(self, &certified)).await
+                login::check_sessions(self, std::iter::once(&certified)).remove(0)
             }
             Request::Authorize(request) => Box::pin(paxos::authorize(self, request)).await,
             Request::Write(request) => Box::pin(paxos::submit(self, *request)).await,

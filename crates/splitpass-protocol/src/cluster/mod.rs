@@ -192,28 +192,48 @@ impl Cluster {
         signatures: &[OperatorSignature],
         policy: KeyPolicy,
     ) -> Result<(), SignatureError> {
-        let mut has_signed = [false; OPERATOR_COUNT];
+        self.verify_statements([(statement, signatures)], policy).remove(0)
+    }
+
+    /// As [`Self::verify_distinct_signatures`] for each of `statements`, all in one batch.
+    pub fn verify_statements<'a, S: Signable + 'a>(
+        &self,
+        statements: impl IntoIterator<Item = (&'a S, &'a [OperatorSignature])>,
+        policy: KeyPolicy,
+    ) -> Vec<Result<(), SignatureError>> {
         let mut inputs = Vec::with_capacity(OPERATOR_COUNT);
-        for signature @ OperatorSignature { operator, key_epoch, .. } in signatures {
-            if std::mem::replace(&mut has_signed[operator.to_offset()], true) {
-                return Err(SignatureError::DuplicateSigner(*operator));
+        let add_inputs = |(index, (statement, signatures)): (usize, (&S, &'a [_]))| {
+            let mut has_signed = [false; OPERATOR_COUNT];
+            let messages = statement.build_signing_inputs(&self.id, signatures);
+            for (signature @ OperatorSignature { operator, .. }, message) in
+                signatures.iter().zip(messages)
+            {
+                if std::mem::replace(&mut has_signed[operator.to_offset()], true) {
+                    return Err(SignatureError::DuplicateSigner(*operator));
+                }
+                match self.get_verifying_key(signature, policy) {
+                    Ok(key) => inputs.push((index, key, message, signature)),
+                    Err(_) if self.is_forked_signature(&message, signature, policy) => {}
+                    Err(error) => return Err(error),
+                }
             }
-            let message = statement.build_signing_input(&self.id, *operator, *key_epoch);
-            match self.get_verifying_key(signature, policy) {
-                Ok(key) => inputs.push((key, message, signature)),
-                Err(_) if self.is_forked_signature(&message, signature, policy) => {}
-                Err(error) => return Err(error),
-            }
-        }
+            Ok(())
+        };
+        let mut results: Vec<_> = statements.into_iter().enumerate().map(add_inputs).collect();
         let jobs: Vec<_> = (inputs.iter())
-            .map(|(key, message, signed)| VerifyJob { key, message, signature: &signed.signature })
+            .map(|(_, key, message, it)| VerifyJob { key, message, signature: &it.signature })
             .collect();
-        for (is_valid, (_, message, signature)) in std::iter::zip(verify_batch(&jobs), &inputs) {
-            if !is_valid && !self.is_forked_signature(message, signature, policy) {
-                return Err(SignatureError::Invalid(signature.operator));
+        for (is_valid, (index, _, message, signature)) in
+            verify_batch(&jobs).into_iter().zip(&inputs)
+        {
+            if !is_valid
+                && results[*index].is_ok()
+                && !self.is_forked_signature(message, signature, policy)
+            {
+                results[*index] = Err(SignatureError::Invalid(signature.operator));
             }
         }
-        Ok(())
+        results
     }
 
     /// Returns whether `policy` accepts `signature` over `message` under a key of a forked chain.

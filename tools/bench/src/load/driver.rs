@@ -105,7 +105,7 @@ impl Driver {
             cluster: Arc::clone(cluster),
             config: ClientConfig {
                 timeout,
-                relay: workload.relays.first().cloned(),
+                relay: RelayBalancer::build_client_url(&workload.relays),
                 transport: workload.transport.map(Transport::into),
                 ..ClientConfig::default()
             },

@@ -311,3 +311,21 @@ fn change_waits_for_the_fifth_operator_or_for_a_lease() {
         assert!((expected..expected + SECOND / 2).contains(&duration), "{duration:?}");
     }
 }
+
+#[test]
+fn checks_of_one_batch_each_get_the_answer_for_their_own_token() {
+    let fixture = Fixture::new(3);
+    let old_token = fixture.log_in(PASSWORD).0.unwrap().certified;
+    change_password(&fixture, &fixture.client);
+    let token = fixture.log_in(NEW_PASSWORD).0.unwrap().certified;
+    let [mut forged_token, mut repeated_signer] = [(); 2].map(|()| token.clone());
+    forged_token.signatures[2].signature.0[0] ^= 1;
+    repeated_signer.signatures[2] = repeated_signer.signatures[0];
+
+    fixture.network.set_batch_delay(Duration::from_millis(20));
+    let tokens = [&repeated_signer, &token, &forged_token, &old_token, &token];
+    let checks = tokens.map(|token| fixture.client.check_session(token));
+    let invalid = || Err(ClientError::InvalidCredentials);
+    let expected_results = [invalid(), Ok(true), invalid(), Ok(false), Ok(true)];
+    assert_eq!(fixture.block_on(futures::future::join_all(checks)), expected_results);
+}
