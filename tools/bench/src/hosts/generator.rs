@@ -1,6 +1,7 @@
 //! The part of a generator's host.
 
 use std::fs::File;
+use std::num::NonZeroUsize;
 use std::path::Path;
 use std::process::{Command, ExitCode};
 use std::sync::Arc;
@@ -21,7 +22,10 @@ use crate::report::Summary;
 const GUESSES_FILE: &str = "guesses.jsonl";
 
 /// Runs this host's shard through all phases after [`Phase::Join`], and prints one line about it.
-pub(super) fn run(participant: &mut Participant) -> Result<ExitCode> {
+pub(super) fn run(
+    participant: &mut Participant,
+    thread_count: Option<NonZeroUsize>,
+) -> Result<ExitCode> {
     let HostRecord { run, host, .. } = participant.record.clone();
     let generators = run.iter_hosts(Role::Generator);
     let shard = Shard {
@@ -41,7 +45,7 @@ pub(super) fn run(participant: &mut Participant) -> Result<ExitCode> {
         workload.relays = relays.iter().copied().map(build_relay_url).collect();
     }
     let generator =
-        Generator::prepare(Arc::new(read_cluster(&cluster_path)?), workload, shard, None)?;
+        Generator::prepare(Arc::new(read_cluster(&cluster_path)?), workload, shard, thread_count)?;
     let start_time = Duration::from_millis(participant.wait_for_start_signal()?);
     let (mut report, mut history) = generator.run(SystemTime::UNIX_EPOCH + start_time)?;
 

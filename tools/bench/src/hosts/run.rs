@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, TcpStream};
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -66,6 +67,9 @@ pub struct Arguments {
     /// The splitpass program [default: the one beside this program]
     #[arg(long, value_name = "FILE")]
     pub(super) program: Option<PathBuf>,
+    /// A generator's threads that run clients [default: one per core]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
     /// How long to wait until the command has started on all hosts.
     #[arg(long, value_name = "SECONDS", default_value_t = 300)]
     join_timeout: u32,
@@ -133,7 +137,7 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
         participant.end_phase(Phase::Join)?;
         let log_path = arguments.output.join(format!("{output_prefix}.log"));
         match host.role {
-            Role::Generator => generator::run(&mut participant),
+            Role::Generator => generator::run(&mut participant, arguments.threads),
             _ => server::run(&mut participant, arguments, plan.get_node_id(&host), &log_path),
         }
     });

@@ -38,6 +38,8 @@ const CHANGE_PERIOD_S: f64 = 20.0;
 const REGISTRATION_CONCURRENCY: usize = 4;
 /// The task polls after which a busy thread reads its sockets. A client's poll can take 0.5 ms.
 const EVENT_INTERVAL: u32 = 8;
+/// About 1 GB of address space, of which only the used part takes memory.
+const MAX_RESERVED_OPERATION_COUNT: usize = 10_000_000;
 const PROGRESS_PERIOD_S: usize = 5;
 
 /// Runs one shard of a workload.
@@ -132,11 +134,17 @@ impl Generator {
             .as_micros() as u64;
         let start =
             Instant::now() + start_time.duration_since(SystemTime::now()).unwrap_or_default();
+        // A change is followed by at most one unscheduled login.
+        let operation_count =
+            (schedule.count_all_arrivals() + schedule.count_arrivals(Kind::Change)) as usize;
         let run = Arc::new(Run {
             operations,
             clock: Clock { start, start_us },
             meter: Meter::new(),
-            history: Mutex::default(),
+            // Copying it as it grows would stop every thread.
+            history: Mutex::new(Vec::with_capacity(
+                operation_count.min(MAX_RESERVED_OPERATION_COUNT),
+            )),
             report: Mutex::new(Report::new(workload)),
         });
         let cpu_start = ProcessTime::try_now()?;

@@ -44,8 +44,16 @@ impl Schedule {
 
     /// Returns the number of arrivals of `kind` in the steps that have not begun.
     pub fn count_arrivals(&self, kind: Kind) -> u64 {
-        let counts = self.steps.as_slice().iter().flat_map(|(_, counts)| counts);
-        counts.filter(|(other, _)| *other == kind).map(|(_, count)| count).sum()
+        self.iter_counts().filter(|(other, _)| *other == kind).map(|(_, count)| count).sum()
+    }
+
+    /// As [`Self::count_arrivals`], for all kinds.
+    pub fn count_all_arrivals(&self) -> u64 {
+        self.iter_counts().map(|(_, count)| count).sum()
+    }
+
+    fn iter_counts(&self) -> impl Iterator<Item = &(Kind, u64)> {
+        self.steps.as_slice().iter().flat_map(|(_, counts)| counts)
     }
 }
 

@@ -322,6 +322,7 @@ mod tests {
         let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/workloads");
         for entry in std::fs::read_dir(directory).unwrap() {
             let mut workload = Workload::load(&entry.unwrap().path()).unwrap();
+            workload.relays.push("https://relay.example".to_owned());
             workload.validate(500).unwrap();
             workload.apply_scale(0.001);
             workload.validate(2).unwrap();
