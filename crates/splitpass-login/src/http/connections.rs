@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use super::Server;
+use super::overload::PROBE_INTERVAL;
 use super::requests::serve_request;
 use crate::config::TlsConfig;
 
@@ -68,7 +69,12 @@ pub async fn accept_connections(server: Arc<Server>, listener: TcpListener) {
             drop(permit);
         });
     };
-    let accept = || accept_connection(|| listener.accept());
+    let accept = async || {
+        while server.service.config.tls.is_some() && !server.overload.admits_handshakes() {
+            sleep(PROBE_INTERVAL).await;
+        }
+        accept_connection(|| listener.accept()).await
+    };
     while let Some((stream, address)) = server.service.shutdown.run_until_cancelled(accept()).await
     {
         start_connection(stream, address);

@@ -10,6 +10,7 @@ use axum::body::Body;
 use axum::extract::MatchedPath;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use http::header::{self, HeaderValue};
 use http::request::Parts;
 use http::{HeaderMap, Method, Request, StatusCode, Uri};
@@ -17,6 +18,7 @@ use http_body_util::{BodyExt as _, Limited};
 use hyper::body::{Body as _, Incoming};
 use splitpass_protocol::transport::{MAX_RELAY_REQUEST_BYTES, RELAY_PATH};
 use splitpass_server::service::{RateTable, identify_source};
+use tokio_util::task::TaskTracker;
 use tower::ServiceExt as _;
 
 use super::overload::Priority;
@@ -208,20 +210,32 @@ async fn run_handler(
         }
         _ => {}
     }
-    let (pending_request, is_read) = (server.overload.track_request(), head.method == Method::GET);
+    let pending_request = server.overload.track_request();
     head.extensions.insert(browser.clone());
     let handler = server.router.clone().oneshot(Request::from_parts(head, Body::from(body)));
-    let handler = async move {
+    let handler = Box::pin(async move {
         let Ok(response) = handler.await;
         drop(pending_request);
         response
-    };
-    if is_read {
-        return handler.await;
+    });
+    let mut guard = HandlerGuard { handler: Some(handler), tasks: &server.tasks };
+    let response = guard.handler.as_mut().expect("it was just set").await;
+    guard.handler = None;
+    response
+}
+
+/// Finishes a handler whose connection has closed. That must not cancel the steps after a commit.
+struct HandlerGuard<'a> {
+    handler: Option<BoxFuture<'static, Response>>,
+    tasks: &'a TaskTracker,
+}
+
+impl Drop for HandlerGuard<'_> {
+    fn drop(&mut self) {
+        if let Some(handler) = self.handler.take().filter(|_| !std::thread::panicking()) {
+            self.tasks.spawn(handler);
+        }
     }
-    // A closed connection must not cancel the steps that follow a commit.
-    let result = server.tasks.spawn(handler).await;
-    result.unwrap_or_else(|error| ApiError::from(anyhow::Error::from(error)).into_response())
 }
 
 /// Returns `None` for a body that is too large, too slow or cut off.
@@ -264,7 +278,7 @@ fn render_page(
     let headers = response.headers_mut();
     headers.remove(header::CONTENT_LENGTH);
     headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("text/html; charset=utf-8"));
-    // Another site's POST arrives without the cookie that the browser has.
+    // The message may answer another site's POST, which omits the cookie that the browser has.
     if browser.browser_secret.is_none() && !matches!(page, Page::Message { can_log_out: false, .. })
     {
         let cookie = Cookie::Browser.format(&service.config, &create_secret(), None);

@@ -16,6 +16,7 @@ use sha2::{Digest as _, Sha256};
 use splitpass_client_core::{Carrier, Client, ClientConfig, ClientError, Platform, SessionRequest};
 use splitpass_protocol::cluster::Cluster;
 use splitpass_sim::hooks::HookedPlatform;
+use tokio::sync::Semaphore;
 use url::{Url, form_urlencoded};
 
 use super::ServiceArguments;
@@ -28,6 +29,9 @@ use crate::{AccountSet, Shard};
 
 /// Beyond this, a login's tokens replace those of a random earlier one.
 const MAX_LOGIN_COUNT: usize = 100_000;
+
+/// An application's pool is bounded. Otherwise each waiting request would open a connection.
+const MAX_APPLICATION_REQUEST_COUNT: usize = 256;
 
 /// Why an operation has no latency. The variant's name is its result in the report.
 #[derive(Debug, thiserror::Error, strum::IntoStaticStr)]
@@ -61,6 +65,7 @@ pub(super) struct Flows {
     selector: AccountSelector,
     pools: PoolFactory,
     application: Pool,
+    application_permits: Semaphore,
     keys: KeySet,
     logins: Mutex<Vec<Arc<Login>>>,
 }
@@ -107,6 +112,7 @@ impl Flows {
             selector: AccountSelector::new(workload, shard),
             keys: KeySet::parse(&keys),
             logins: Mutex::default(),
+            application_permits: Semaphore::new(MAX_APPLICATION_REQUEST_COUNT),
             client_id,
             cluster,
             pools,
@@ -160,7 +166,7 @@ impl Flows {
         let login = self.choose_login();
         let request = Request::get(format!("{}/oidc/userinfo", self.origin))
             .header(AUTHORIZATION, format!("Bearer {}", login.access_token));
-        let claims = fetch_json(&self.application, build_request(request, String::new())?).await?;
+        let claims = self.call_as_application(build_request(request, String::new())?).await?;
         match claims["sub"] == login.subject && claims["email"] == format_address(&login.subject) {
             true => Ok(()),
             false => Err(anyhow!("the claims of {} are {claims}", login.subject).into()),
@@ -241,7 +247,12 @@ impl Flows {
             .header(AUTHORIZATION, &self.authorization_header)
             .header(CONTENT_TYPE, "application/x-www-form-urlencoded");
         let body = form_urlencoded::Serializer::new(String::new()).extend_pairs(form).finish();
-        fetch_json(&self.application, build_request(request, body)?).await
+        self.call_as_application(build_request(request, body)?).await
+    }
+
+    async fn call_as_application(&self, request: Request<Full<Bytes>>) -> Result<Value> {
+        let _permit = self.application_permits.acquire().await;
+        fetch_json(&self.application, request).await
     }
 
     fn verify_id_token(&self, tokens: &Value, subject: &str, nonce: Option<&str>) -> Result<()> {
