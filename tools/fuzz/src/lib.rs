@@ -13,6 +13,7 @@ use rand_chacha::ChaCha8Rng;
 use splitpass_client_core::{DeviceState, Password, RecoveryCode, Ticket, Username};
 use splitpass_crypto::SigningKey;
 use splitpass_fixtures::generate_value;
+use splitpass_login::fuzzing as login_service;
 use splitpass_node::{PeerRequest, login, ownership, paxos, repair, takeover};
 use splitpass_protocol::cluster::{
     Cluster, OperatorKeys, encode_application_key, parse_application_key, parse_registrar_key,
@@ -42,7 +43,7 @@ pub struct Target {
 }
 
 /// Every entry point.
-pub const TARGETS: [Target; 13] = [
+pub const TARGETS: [Target; 16] = [
     Target { name: "client-request", run: node::send_request, generate_seed: generate::<Request> },
     Target {
         name: "peer-request",
@@ -67,6 +68,21 @@ pub const TARGETS: [Target; 13] = [
     Target { name: "token", run: parse_token, generate_seed: generate_token },
     Target { name: "keys-and-inputs", run: parse_secrets, generate_seed: generate_secret },
     Target { name: "log-recovery", run: replay_log, generate_seed: generate_log },
+    Target {
+        name: "oidc-request",
+        run: login_service::parse_request,
+        generate_seed: |rng| choose_text(&login_service::REQUEST_SEEDS, rng),
+    },
+    Target {
+        name: "oidc-jwt",
+        run: login_service::parse_jwt,
+        generate_seed: |rng| choose_text(&login_service::JWT_SEEDS, rng),
+    },
+    Target {
+        name: "login-json",
+        run: login_service::parse_config,
+        generate_seed: |_| login_service::CONFIG_SEED.into(),
+    },
     Target {
         name: "crypto-backends",
         run: splitpass_crypto::compare_backends,
@@ -255,4 +271,8 @@ fn build_segment(group_count: u8) -> (Vec<u8>, Vec<WriteBatch>) {
         batches.push(batch);
     }
     (segment, batches)
+}
+
+fn choose_text(texts: &[&str], rng: &mut ChaCha8Rng) -> Vec<u8> {
+    texts.choose(rng).map(|text| text.as_bytes().to_vec()).unwrap_or_default()
 }
