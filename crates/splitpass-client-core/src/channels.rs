@@ -6,7 +6,7 @@ use std::time::Duration;
 use splitpass_crypto::{PublicSealingKey, Zeroizing};
 use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::transport::{ClientChannel, RequestId, SealedRequest};
-use splitpass_protocol::{NodeId, OperatorIndex};
+use splitpass_protocol::{NodeId, OPERATOR_COUNT, OperatorIndex};
 
 use crate::channel_pool::PoolSlot;
 use crate::delivery::PerCarrier;
@@ -24,6 +24,8 @@ pub(crate) struct Channels {
     pub shedding_tag: Option<u32>,
     /// The first phase's, whose connections the later ones use.
     pub carriers: Option<Arc<dyn Carriers>>,
+    /// Whether each operator's node has refused half of a write.
+    pub refuses_halves: [bool; OPERATOR_COUNT],
     /// The longest so far.
     pub round_trips: PerCarrier<Option<Duration>>,
     /// The shortest time from any request to its reply.

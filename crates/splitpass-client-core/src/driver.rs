@@ -10,11 +10,12 @@ use std::time::Duration;
 use futures::FutureExt;
 use splitpass_crypto::Zeroizing;
 use splitpass_protocol::encoding::{decode, encode};
-use splitpass_protocol::message::Request;
+use splitpass_protocol::message::{Refusal, Reply, Request};
 use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::transport::{
-    Hint, MAX_DATAGRAM_BYTES, MAX_WRITE_DATAGRAM_BYTES, PACKET_PATH, PADDED_DATAGRAM_BYTES,
-    RELAY_PATH, RelayResponse, ReplyPacket, RequestBody, RequestId, RequestPacket,
+    Hint, MAX_DATAGRAM_BYTES, PACKET_PATH, PADDED_DATAGRAM_BYTES, RELAY_PATH,
+    RELAY_RANGE_PLACEHOLDER, RelayResponse, ReplyBody, ReplyPacket, RequestBody, RequestId,
+    RequestPacket, SealedRequest,
 };
 use splitpass_protocol::{NodeId, OperatorIndex};
 
@@ -29,9 +30,8 @@ use crate::{Carrier, CarrierError, Carriers, PlatformFuture};
 
 /// The length of a packet's header, cookie, priority proof and tag.
 const PACKET_OVERHEAD_BYTES: usize = 176;
-/// The longest encoded request that fits a datagram, and a write's datagram.
-const MAX_DATAGRAM_REQUEST_BYTES: usize = MAX_DATAGRAM_BYTES - PACKET_OVERHEAD_BYTES;
-const MAX_WRITE_REQUEST_BYTES: usize = MAX_WRITE_DATAGRAM_BYTES - PACKET_OVERHEAD_BYTES;
+/// The longest encoded request that fits a datagram.
+pub(crate) const MAX_DATAGRAM_REQUEST_BYTES: usize = MAX_DATAGRAM_BYTES - PACKET_OVERHEAD_BYTES;
 /// The most datagrams that one poll reads, so that a flood cannot starve the timers.
 const MAX_DATAGRAM_BATCH_SIZE: usize = 64;
 
@@ -78,7 +78,9 @@ impl Driver {
             (operation.client.routes.lock().clone(), operation.get_monotonic_time());
         let [jitter] = operation.client.shared.platform.generate_bytes();
         let (round_trips, timeout) = (channels.round_trips, operation.client.config.timeout);
-        let conditions = Conditions { round_trips, jitter, timeout, ..Default::default() };
+        let elapsed_time = now.saturating_add(timeout).saturating_sub(operation.deadline);
+        let conditions =
+            Conditions { round_trips, jitter, timeout, elapsed_time, ..Default::default() };
         Self {
             operators,
             scheduler: Scheduler::new(now, routes, allowed, conditions),
@@ -90,17 +92,6 @@ impl Driver {
             has_sent: false,
             timer: None,
             downloads: Downloads::default(),
-        }
-    }
-
-    /// Begins to open the connections that a large request will use, unless it goes to a relay.
-    pub fn preconnect(operation: &Operation) {
-        if let [false, _, true] = list_carriers(operation, false) {
-            let open = || operation.get_platform().open_carriers().into();
-            let carriers = Arc::clone(operation.channels.lock().carriers.get_or_insert_with(open));
-            for operator in operation.get_operators().iter() {
-                carriers.preconnect(&build_url(&operation.get_owner(operator).client_address));
-            }
         }
     }
 
@@ -121,12 +112,7 @@ impl Driver {
             request,
             kind == RequestKind::Document,
         );
-        let packet = sealed.map(|sealed| {
-            let mut packet = build_packet(target, RequestBody::Sealed(sealed));
-            let token = operation.priority_token.as_ref();
-            packet.priority = token.and_then(|it| it.prove(&packet, operation.estimate_time()));
-            packet
-        });
+        let packet = sealed.map(|sealed| build_sealed_packet(operation, target, sealed));
         let id = packet.as_ref().map(RequestPacket::get_id);
         let is_download = request.len() == 2 && request == encode(&Request::GetCluster);
         let is_large = is_download || request.len() > MAX_DATAGRAM_REQUEST_BYTES;
@@ -136,9 +122,6 @@ impl Driver {
         delivery.submit_request(now, kind, packet, is_large, conditions);
         match id {
             Some(id) if is_download => delivery.mark_download(id),
-            Some(id) if is_large && request.len() <= MAX_WRITE_REQUEST_BYTES => {
-                delivery.allow_large_datagram(id)
-            }
             Some(_) => {}
             None => {
                 delivery.silence.error = Some("cluster.json lists no transport key".to_owned());
@@ -147,6 +130,30 @@ impl Driver {
         }
         self.scheduler.update_conditions(now);
         id
+    }
+
+    /// Lets the large write `id` to `operator` travel as the encoded `halves`, unless that has refused one.
+    pub fn add_halves(
+        &mut self,
+        operation: &Operation,
+        (operator, id): (OperatorIndex, RequestId),
+        halves: &[Vec<u8>; 2],
+    ) {
+        let target = (operator, operation.get_owner(operator).id);
+        // One lock keeps the counters consecutive.
+        let mut channels = operation.channels.lock();
+        if channels.refuses_halves[operator.to_offset()] {
+            return;
+        }
+        let mut seal_half = |half: &[u8]| {
+            let sealed = channels.seal_request(operation, self.operators, target, half, false)?;
+            Some(build_sealed_packet(operation, target, sealed))
+        };
+        if let Some(first) = seal_half(&halves[0])
+            && let Some(second) = seal_half(&halves[1])
+        {
+            self.scheduler.deliveries[operator.to_offset()].add_halves(id, [first, second]);
+        }
     }
 
     /// Transmits what is due and returns the next event, or `None` from `wake_time` on.
@@ -244,9 +251,7 @@ impl Driver {
         for transmit in self.scheduler.poll_transmits(now) {
             let (carrier, url, body, packets) = match transmit {
                 Transmit::Relay(request) => {
-                    let relay = operation.client.config.relay.as_deref().unwrap_or_default();
-                    let url = [relay.trim_end_matches('/'), RELAY_PATH].concat();
-                    (Carrier::Relay, url, request.encode(), request.packets)
+                    (Carrier::Relay, build_relay_url(operation), request.encode(), request.packets)
                 }
                 Transmit::Direct(carrier, packet) => {
                     let entry = operation.get_route(packet.operator).get_operator(packet.operator);
@@ -322,6 +327,9 @@ impl Driver {
         }
         for &(operator, id) in post.requests.iter().filter(|_| has_reply || error.is_some()) {
             let delivery = &mut self.scheduler.deliveries[operator.to_offset()];
+            if delivery.find_half(id) == Some(0) {
+                continue;
+            }
             let age = delivery.handle_response(now, post.carrier, id, error.as_deref());
             if let Some(age) = age.filter(|_| error.is_some()) {
                 operation.get_platform().report_reply(operator, age, error.as_deref());
@@ -342,6 +350,15 @@ impl Driver {
         let Scheduler { deliveries, conditions, .. } = &mut self.scheduler;
         let delivery = &mut deliveries[operator.to_offset()];
         let open = |reply: &_| operation.channels.lock().open_reply(id, reply);
+        // Release 0.4.1 cannot decode a half. It has then not seen the write.
+        if let ReplyBody::Sealed(reply) = &packet.body
+            && delivery.find_half(id).is_some()
+            && open(reply).is_some_and(|reply| is_invalid_request(&reply))
+        {
+            operation.channels.lock().refuses_halves[operator.to_offset()] = true;
+            delivery.discard_halves(now);
+            return true;
+        }
         let output = delivery.handle_packet(now, carrier, packet, conditions, open);
         operation.channels.lock().round_trips = conditions.round_trips;
         if operation.client.config.transport.is_none() || carrier == Carrier::Datagram {
@@ -409,6 +426,37 @@ fn list_carriers(operation: &Operation, fits_datagram: bool) -> PerCarrier<bool>
 
 fn build_packet((operator, node): (OperatorIndex, NodeId), body: RequestBody) -> RequestPacket {
     RequestPacket { operator, node, cookie: None, priority: None, body }
+}
+
+fn build_sealed_packet(
+    operation: &Operation,
+    target: (OperatorIndex, NodeId),
+    sealed: SealedRequest,
+) -> RequestPacket {
+    let mut packet = build_packet(target, RequestBody::Sealed(sealed));
+    let token = operation.priority_token.as_ref();
+    packet.priority = token.and_then(|it| it.prove(&packet, operation.estimate_time()));
+    packet
+}
+
+fn is_invalid_request(reply: &[u8]) -> bool {
+    decode(reply).is_ok_and(|it: Reply| matches!(it.result, Err(Refusal::InvalidRequest(_))))
+}
+
+fn build_relay_url(operation: &Operation) -> String {
+    let Operation { client, cluster, account, .. } = operation;
+    let mut url =
+        client.config.relay.as_deref().unwrap_or_default().trim_end_matches('/').to_owned();
+    let placeholder = RELAY_RANGE_PLACEHOLDER.as_bytes();
+    if let Some(start) = url.as_bytes().windows(placeholder.len()).position(|it| it == placeholder)
+    {
+        let partition = cluster.get_partition(account);
+        let range =
+            usize::from(cluster.select_relay_range(partition, client.shared.get_relay_seed()));
+        let digit = &"0123456789abcdef"[range..=range];
+        url = [&url[..start], digit, &url[start + placeholder.len()..]].concat();
+    }
+    url + RELAY_PATH
 }
 
 fn build_url(address: &str) -> String {

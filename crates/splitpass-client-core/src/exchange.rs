@@ -10,14 +10,14 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use splitpass_protocol::encoding::encode;
-use splitpass_protocol::message::{Refusal, Request, Response};
+use splitpass_protocol::message::{Refusal, Request, Response, WriteHalf};
 use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::transport::{Hint, RequestId};
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
 
 use super::delivery::timers::LINGER_DURATION;
 use super::delivery::{Delivery, Mode, RequestKind};
-use super::driver::{DownloadKind, Driver, DriverEvent};
+use super::driver::{DownloadKind, Driver, DriverEvent, MAX_DATAGRAM_REQUEST_BYTES};
 use super::error::sanitize_text;
 use super::operation::{Failure, Operation};
 use super::{Carrier, ClientError, PlatformFuture};
@@ -75,6 +75,18 @@ impl Exchange {
         let id = self.driver.send(&self.operation, (operator, None), request, RequestKind::Awaited);
         self.ids.push((operator, id));
         self.send_times.push(self.get_time());
+    }
+
+    /// As [`Self::send`]. A write that exceeds a datagram travels in halves.
+    pub fn send_request(&mut self, operator: OperatorIndex, request: &Request) {
+        let bytes = encode(request);
+        self.send(operator, &bytes);
+        if let (Request::Write(write), Some(&(_, Some(id)))) = (request, self.ids.last())
+            && bytes.len() > MAX_DATAGRAM_REQUEST_BYTES
+            && let Some(halves) = WriteHalf::split(write)
+        {
+            self.driver.add_halves(&self.operation, (operator, id), &halves.each_ref().map(encode));
+        }
     }
 
     /// Sends a request that is never replaced and whose reply does not matter.

@@ -122,6 +122,8 @@ pub struct ClientConfig {
     /// Whether a login replaces an outdated credential in the background. Default: `true`.
     pub refresh_at_login: bool,
     /// The URL of a relay, which is then the first route to every operator. Default: none.
+    ///
+    /// `{range}` in it becomes a hexadecimal digit that names the account's range of partitions.
     pub relay: Option<String>,
     /// The only carrier to use, for diagnosis. Default: `None`, which allows all of them.
     pub transport: Option<Carrier>,

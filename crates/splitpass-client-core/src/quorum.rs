@@ -3,14 +3,13 @@
 use std::time::Duration;
 
 use splitpass_protocol::cluster::{AcceptedEpochs, KeyPolicy};
-use splitpass_protocol::encoding::encode;
 use splitpass_protocol::message::{Refusal, Request, Response};
 use splitpass_protocol::statement::{Certified, OperatorSignature, Signable};
 use splitpass_protocol::subsets::{OperatorSet, iter_subsets};
 use splitpass_protocol::ticket::TicketError;
 use splitpass_protocol::{Epochs, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
-use super::delivery::Mode;
+use super::delivery::{ConnectionPolicy, Mode};
 use super::exchange::{Event, Exchange, OperatorReply};
 use super::operation::{Failure, Operation};
 
@@ -115,13 +114,12 @@ pub(super) async fn collect_votes_until<V: Copy + PartialEq>(
     final_refusals: &[Refusal],
     votes: &mut Votes<V>,
 ) -> Option<V> {
-    let request = encode(request);
     let mut event = Event::Retry;
     loop {
         match event {
             Event::Retry => {
                 for operator in exchange.list_due().iter() {
-                    exchange.send(operator, &request);
+                    exchange.send_request(operator, request);
                 }
             }
             Event::Reply(OperatorReply { operator, result: Ok(response), .. }) => {
@@ -154,6 +152,7 @@ pub(super) async fn wait_for_unanimity<V: Copy + PartialEq>(
     timeout: Duration,
 ) {
     let end_time = exchange.get_time() + timeout;
+    exchange.driver.scheduler.conditions.connection_policy = ConnectionPolicy::NEVER;
     while find_common_vote(&votes, OperatorSet::from_fn(|_| true)).is_none() {
         let Some(reply) = exchange.wait_for_late_reply(Mode::Blocked, end_time).await else {
             let remaining = end_time.saturating_sub(exchange.get_time());

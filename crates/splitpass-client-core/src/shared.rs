@@ -38,6 +38,7 @@ struct State {
     /// The adopted document at the last request. An adoption, which takes three operators, ends
     /// the intervals, because a rotation's next update may follow at once.
     update_digest: Option<Digest>,
+    relay_seed: Option<u16>,
     refreshing_accounts: Vec<AccountId>,
     #[cfg(not(target_arch = "wasm32"))]
     is_rate_limited: [bool; OPERATOR_COUNT],
@@ -162,6 +163,12 @@ impl Shared {
     /// Records a `document` that anyone may have sent in the name of `operator`.
     pub fn record_unsealed_document(&self, operator: OperatorIndex, document: &ClusterDocument) {
         self.documents.write().record_unsealed_document(operator, document);
+    }
+
+    /// Returns the random number that selects among relays. It stays, so that connections are reused.
+    pub fn get_relay_seed(&self) -> u16 {
+        let generate_seed = || u16::from_le_bytes(self.platform.generate_bytes());
+        *self.state.lock().relay_seed.get_or_insert_with(generate_seed)
     }
 
     pub fn get_clock_correction(&self) -> i64 {

@@ -21,7 +21,6 @@ use super::credential::{Dealing, DealingParameters};
 use super::delivery::Mode;
 use super::delivery::timers::REQUEST_TIMEOUT;
 use super::device::Device;
-use super::driver::Driver;
 use super::exchange::{Event, Exchange, OperatorReply};
 use super::inheritance::{Inheritance, derive_device_key};
 use super::login::{Handshake, prove_password};
@@ -258,10 +257,6 @@ impl Write<'_> {
         device: &mut Device<'_>,
         exposed_request: &mut Option<Request>,
     ) -> Result<Option<WriteReceipt>, ClientError> {
-        // An import's connections are open, and each check would cost five requests per row.
-        if self.value.get_credential().is_some() && !operation.client.is_legacy {
-            Driver::preconnect(operation);
-        }
         let mut commit_count = 0;
         loop {
             let authorization = self.authorize(operation, device).await?;

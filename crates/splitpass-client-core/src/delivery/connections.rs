@@ -8,23 +8,9 @@ use std::time::Duration;
 use splitpass_protocol::subsets::select_by_rank;
 use splitpass_protocol::{OPERATOR_COUNT, THRESHOLD};
 
-use super::{Delivery, Mode, Scheduler};
+use super::timers::CONNECTION_DELAY;
+use super::{ConnectionPolicy, Delivery, Mode, Scheduler};
 use crate::Carrier;
-
-/// Why a blocked caller needs the operators that are silent.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum ConnectionPolicy {
-    /// It lacks a quorum. After a third of the timeout, it connects to as many as that lacks.
-    #[default]
-    Quorum,
-    /// It has a quorum, and connects to all of them at this time.
-    From(Duration),
-}
-
-impl ConnectionPolicy {
-    /// For replies that no result depends on.
-    pub const NEVER: Self = Self::From(Duration::MAX);
-}
 
 impl Scheduler {
     /// Returns when to add the next connection, and the offset of its operator.
@@ -48,14 +34,24 @@ impl Scheduler {
         }
         let (silent_since, offset) =
             candidates.filter(|it| !is_shed(&self.deliveries[it.1])).min_by_key(|it| it.0)?;
-        let time = silent_since + self.conditions.timeout / 3;
+        let mut delay = self.get_timeout() / 3;
+        // One route that has needed a connection makes a second likely.
+        if self.deliveries.iter().any(|it| it.route.needs_connection()) {
+            delay = delay.min(CONNECTION_DELAY);
+        }
+        let time = silent_since + delay;
         Some((time.max(self.get_free_slot_time(silent_since)), offset))
+    }
+
+    /// Returns the time that the phase has.
+    fn get_timeout(&self) -> Duration {
+        self.conditions.timeout.saturating_sub(self.conditions.elapsed_time)
     }
 
     /// Returns from when on fewer connections are promising than the quorum lacks, for an operator
     /// that has been silent since `silent_since`.
     fn get_free_slot_time(&self, silent_since: Duration) -> Duration {
-        let timeout = self.conditions.timeout;
+        let timeout = self.get_timeout();
         let responsive = self.list_operators(|it| {
             it.reply_carrier.is_some()
                 && (it.pending).is_none_or(|it| it.silent_since > silent_since + timeout / 6)

@@ -3,80 +3,23 @@
 //! A request starts on the first [`Carrier`] that can take it, and silence or an error adds the
 //! next. Only a reply that opens ends it, so nothing else can change more than routes and timing.
 
+mod request;
 mod timing;
 
 use std::time::Duration;
 
 use splitpass_protocol::NodeId;
-use splitpass_protocol::transport::{
-    Hint, ReplyBody, ReplyPacket, RequestBody, RequestId, RequestPacket,
-};
+use splitpass_protocol::transport::{Hint, ReplyBody, ReplyPacket, RequestId, RequestPacket};
 
-use super::connections::ConnectionPolicy;
+pub use self::request::RequestKind;
+use self::request::{Request, Schedule, State};
+use super::conditions::{Conditions, PerCarrier};
 use super::route::Route;
 use super::timers::*;
 use crate::Carrier::{self, Datagram, Https, Relay};
 
 /// A cookie causes an immediate retransmission only of a datagram that was sent at most this often.
 const MAX_COOKIE_COUNT: u32 = 3;
-
-/// One value for each [`Carrier`].
-pub type PerCarrier<T> = [T; 3];
-
-/// How much the caller needs the outstanding replies.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub enum Mode {
-    /// It is computing. Only datagrams are retransmitted.
-    #[default]
-    Idle,
-    /// It has its result, and cleans up. A relay is asked for no reply.
-    Lingering,
-    /// It cannot continue without a reply.
-    Blocked,
-}
-
-/// What all operators' machines together know about the network.
-#[derive(Clone, Copy, Default)]
-pub struct Conditions {
-    pub mode: Mode,
-    /// The longest of this operation, on each carrier that has delivered a reply.
-    pub round_trips: PerCarrier<Option<Duration>>,
-    /// The operators that have replied.
-    pub reply_count: usize,
-    /// Whether silence probably means shedding: a flooded node sends hints for only a part of it.
-    pub is_congested: bool,
-    /// Whether three operators shed requests, or one does and none has replied.
-    pub is_overloaded: bool,
-    /// Whether a connection to an operator has brought anything but a shedding hint.
-    pub has_connected: bool,
-    /// Whether a sealed datagram has arrived within [`DATAGRAM_PATH_LIFETIME`], or a shedding hint in
-    /// this phase. UDP then works for this client.
-    pub has_datagram_path: bool,
-    /// Whether the relay has delivered a reply in this phase.
-    pub has_relay_reply: bool,
-    pub connection_policy: ConnectionPolicy,
-    /// Whether a later operation repeats what is lost.
-    pub sends_datagrams_once: bool,
-    /// Random, and equal for all operators so that their retries coincide.
-    pub jitter: u8,
-    /// The operation's.
-    pub timeout: Duration,
-    /// Whether an HTTP request to the relay is leaving anyway.
-    pub has_relay_request: bool,
-    /// Whether a part of an HTTP response has arrived, and the rest is outstanding.
-    pub is_receiving: bool,
-}
-
-/// How a request relates to the others to its operator.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum RequestKind {
-    /// Ends the retransmission of earlier requests, whose replies still count.
-    Awaited,
-    /// Is retransmitted until the next [`Self::Awaited`] request, which it must not overtake.
-    Notification,
-    /// Asks for `cluster.json` beside the other requests.
-    Document,
-}
 
 /// What the caller knows about its latest request to one operator.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -97,6 +40,16 @@ pub enum Output<R> {
     Hint(NodeId, Hint),
     /// The answer to an unsealed request, which anyone may have written.
     Document(RequestId, Vec<u8>),
+}
+
+/// A request that is due on one carrier.
+pub(super) struct Transmission {
+    pub carrier: Carrier,
+    pub packet: RequestPacket,
+    /// Present if `packet` is the second half of a write.
+    pub first_half: Option<RequestPacket>,
+    /// Whether a relay should wait for the reply: the packet is new, and the operator is not silent.
+    pub is_awaited: bool,
 }
 
 /// The requests of one phase of an operation to one operator. All times are monotonic.
@@ -158,47 +111,6 @@ pub struct Silence {
     has_hint: bool,
 }
 
-struct Request {
-    kind: RequestKind,
-    packet: RequestPacket,
-    /// Whether the request or its reply does not fit a datagram.
-    is_large: bool,
-    /// Whether its reply is `cluster.json`, of which a slow link cannot carry several copies.
-    is_download: bool,
-    /// Whether a datagram accompanies HTTPS although the request is large. An overloaded node accepts
-    /// a connection later than a write's authorization expires.
-    has_large_datagram: bool,
-    /// Whether it goes to another node than the account's owner, and so says nothing about that one.
-    is_probe: bool,
-    is_superseded: bool,
-    submit_time: Duration,
-    schedules: PerCarrier<Schedule>,
-}
-
-/// The transmissions of one request on one carrier.
-#[derive(Clone, Copy, Default)]
-struct Schedule {
-    state: State,
-    count: u32,
-    /// `None` if the time until the reply is no round trip.
-    first_time: Option<Duration>,
-    last_time: Duration,
-    /// Whether an HTTP request carries it now.
-    is_in_flight: bool,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum State {
-    #[default]
-    Due,
-    Sent,
-    /// The relay responded before this reply, and gives it to the next request.
-    Late,
-    Failed,
-    /// A hint says that the same packet would get no reply.
-    Stopped,
-}
-
 impl Delivery {
     pub fn new(route: Route, allowed: [PerCarrier<bool>; 2], now: Duration) -> Self {
         Self {
@@ -248,7 +160,7 @@ impl Delivery {
             packet,
             is_large,
             is_download: false,
-            has_large_datagram: false,
+            halves: None,
             is_probe: false,
             is_superseded: false,
             submit_time: now,
@@ -288,6 +200,7 @@ impl Delivery {
         }
         let is_last_carrier = self.select_carrier(&self.requests[index]) == Some(carrier);
         let request = &mut self.requests[index];
+        let (is_first_half, id) = (request.find_half(id) == Some(0), request.packet.get_id());
         let (node, schedule) = (request.packet.node, &mut request.schedules[carrier as usize]);
         match body {
             ReplyBody::Sealed(reply) => {
@@ -335,6 +248,8 @@ impl Delivery {
                 }
                 Some(Output::Hint(node, hint))
             }
+            // A relay may give up on it, because it has no reply.
+            ReplyBody::Hint(_) if is_first_half => None,
             ReplyBody::Hint(hint) if request.is_probe => {
                 schedule.state = State::Stopped;
                 (hint == Hint::UnknownKey).then_some(Output::Hint(node, hint))
@@ -346,7 +261,9 @@ impl Delivery {
                 if !matches!((hint, carrier), (Hint::Overloaded, Datagram)) {
                     schedule.state = State::Stopped;
                 }
-                request.is_large |= matches!((hint, carrier), (Hint::TooLarge, Datagram));
+                if matches!((hint, carrier), (Hint::TooLarge, Datagram)) {
+                    (request.is_large, request.halves) = (true, None);
+                }
                 self.silence.is_shed[carrier as usize] |= is_shed;
                 if is_last_carrier {
                     self.silence.error = Some(hint.to_string());
@@ -397,13 +314,12 @@ impl Delivery {
         }
     }
 
-    /// Returns the next packet that is due, and whether a relay should wait for its reply: it should
-    /// if the packet is new and the operator is not silent.
-    pub fn poll_transmit(
+    /// Returns the next transmission that is due.
+    pub(super) fn poll_transmit(
         &mut self,
         now: Duration,
         conditions: &Conditions,
-    ) -> Option<(Carrier, RequestPacket, bool)> {
+    ) -> Option<Transmission> {
         let (_, index, carrier) = self.iter_transmissions(conditions).find(|it| it.0 <= now)?;
         let is_last = self.iter_carriers(&self.requests[index]).last() == Some(carrier);
         if is_last
@@ -412,27 +328,37 @@ impl Delivery {
         {
             self.silence.last_carrier_time.get_or_insert(now);
         }
-        let Request { kind, packet, is_large, is_probe, submit_time, schedules, .. } =
+        let fits_datagrams = self.requests[index].fits_datagrams();
+        let Request { kind, packet, halves, is_probe, submit_time, schedules, .. } =
             &mut self.requests[index];
         if *kind == RequestKind::Awaited
             && self.silence.newest_carrier.is_none_or(|it| it.0 < carrier)
         {
             self.silence.newest_carrier = Some((carrier, now));
         }
-        let (schedule, mut packet) = (&mut schedules[carrier as usize], packet.clone());
+        let (mut first_half, mut packet) = match halves.as_deref().filter(|_| carrier != Https) {
+            Some([first, second]) => (Some(first.clone()), second.clone()),
+            None => (None, packet.clone()),
+        };
+        let schedule = &mut schedules[carrier as usize];
         let is_new = schedule.count == 0;
         let first_time = if is_new { Some(now) } else { schedule.first_time };
         let (count, is_in_flight) = (schedule.count + 1, carrier != Datagram);
         *schedule =
             Schedule { state: State::Sent, count, first_time, last_time: now, is_in_flight };
         match carrier {
-            Datagram => packet.cookie = self.route.get_cookie(packet.node),
-            Https if !*is_large && !*is_probe => self.silence.connection = Some((packet.node, now)),
+            Datagram => {
+                packet.cookie = self.route.get_cookie(packet.node);
+                first_half.iter_mut().for_each(|half| half.cookie = packet.cookie);
+            }
+            Https if fits_datagrams && !*is_probe => {
+                self.silence.connection = Some((packet.node, now))
+            }
             Relay | Https => {}
         }
         let is_silent = self.pending.is_some_and(|it| it.silent_since < *submit_time);
         let is_awaited = is_new && !is_silent && *kind != RequestKind::Document;
-        Some((carrier, packet, is_awaited))
+        Some(Transmission { carrier, packet, first_half, is_awaited })
     }
 
     /// Returns when to call [`Self::handle_timeout`] and [`Self::poll_transmit`] next.
@@ -496,11 +422,26 @@ impl Delivery {
         }
     }
 
-    /// Lets the large request `id` use a datagram while HTTPS is silent, if datagrams are allowed.
-    pub fn allow_large_datagram(&mut self, id: RequestId) {
+    /// Lets the write `id` travel as `halves`, whose replies count as its own.
+    pub fn add_halves(&mut self, id: RequestId, halves: [RequestPacket; 2]) {
         if let Some(index) = self.find_request(id) {
-            self.requests[index].has_large_datagram = self.allowed[0][Datagram as usize];
+            self.requests[index].halves = Some(Box::new(halves));
         }
+    }
+
+    /// Returns 0 if `id` is that of a write's first half, and 1 for the second.
+    pub fn find_half(&self, id: RequestId) -> Option<usize> {
+        self.requests.iter().find_map(|request| request.find_half(id))
+    }
+
+    /// Sends each write whole, because the node has refused a half.
+    pub fn discard_halves(&mut self, now: Duration) {
+        for request in &mut self.requests {
+            if request.halves.take().is_some() {
+                request.schedules[..Https as usize].fill(Schedule::default());
+            }
+        }
+        self.fallback_time = now;
     }
 
     pub fn is_download(&self, id: RequestId) -> bool {
@@ -547,7 +488,7 @@ impl Delivery {
     }
 
     pub fn find_request(&self, id: RequestId) -> Option<usize> {
-        self.requests.iter().position(|request| request.packet.get_id() == id)
+        self.requests.iter().position(|it| it.packet.get_id() == id || it.find_half(id).is_some())
     }
 
     /// Returns whether the last carrier that needs no connection to the operator had a shedding hint.
@@ -563,6 +504,7 @@ impl Delivery {
     /// Adds HTTPS to the carriers of this phase's requests.
     pub(super) fn add_connection(&mut self, now: Duration) {
         (self.fallback, self.fallback_time, self.connection_time) = (Https, now, Some(now));
+        self.has_datagram_reply = false;
     }
 
     /// Records a sealed datagram, after which further requests need no connection.
@@ -583,7 +525,7 @@ impl Delivery {
     }
 
     fn iter_carriers(&self, request: &Request) -> impl Iterator<Item = Carrier> + use<> {
-        let allowed = self.allowed[usize::from(request.is_large)];
+        let allowed = self.allowed[usize::from(!request.fits_datagrams())];
         Carrier::ALL.into_iter().filter(move |carrier| allowed[*carrier as usize])
     }
 
@@ -591,20 +533,6 @@ impl Delivery {
     fn select_carrier(&self, request: &Request) -> Option<Carrier> {
         let carrier = self.iter_carriers(request).find(|carrier| *carrier >= self.fallback);
         carrier.or_else(|| self.iter_carriers(request).last())
-    }
-}
-
-impl Conditions {
-    /// Returns how long a download of `cluster.json` runs before another joins it. One that is
-    /// arriving gets longer, but not forever, because its sender may never complete it.
-    pub(crate) fn get_download_delay(&self) -> Duration {
-        REQUEST_TIMEOUT.min(self.timeout / 10) * if self.is_receiving { 3 } else { 1 }
-    }
-}
-
-impl Request {
-    fn is_sealed_download(&self) -> bool {
-        self.is_download && matches!(self.packet.body, RequestBody::Sealed(_))
     }
 }
 

@@ -3,6 +3,7 @@
 //! A [`Scheduler`] decides what to send when, with one [`Delivery`] per operator. They have no keys,
 //! sockets or clock: the caller supplies packets and the time, and sends what they return.
 
+mod conditions;
 mod connections;
 mod machine;
 mod route;
@@ -14,10 +15,9 @@ use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::transport::{MAX_RELAY_PACKET_COUNT, RelayRequest, RequestPacket};
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
-pub use self::connections::ConnectionPolicy;
-pub use self::machine::{
-    Conditions, Delivery, Mode, Output, PerCarrier, Reachability, RequestKind,
-};
+pub use self::conditions::{Conditions, ConnectionPolicy, Mode, PerCarrier};
+use self::machine::Transmission;
+pub use self::machine::{Delivery, Output, Reachability, RequestKind};
 pub use self::route::Route;
 use self::timers::{MIN_BACKOFFS, REQUEST_TIMEOUT, STRAGGLER_DELAY, add_jitter, back_off};
 use crate::Carrier;
@@ -122,23 +122,31 @@ impl Scheduler {
             self.deliveries[offset].add_connection(now);
         }
         let mut conditions = self.conditions;
-        while let Some(transmit) =
+        let mut first_halves = Vec::new();
+        while let Some(Transmission { carrier, packet, first_half, is_awaited }) =
             self.deliveries.iter_mut().find_map(|it| it.poll_transmit(now, &conditions))
         {
-            match transmit {
-                (Carrier::Relay, packet, is_awaited) => {
-                    packets.insert(if is_awaited { awaited_count } else { packets.len() }, packet);
-                    awaited_count += usize::from(is_awaited);
-                    conditions.has_relay_request = packets.len() < MAX_RELAY_PACKET_COUNT;
-                }
-                (carrier, packet, _) => transmits.push(Transmit::Direct(carrier, packet)),
+            if carrier == Carrier::Relay {
+                packets.insert(if is_awaited { awaited_count } else { packets.len() }, packet);
+                first_halves.extend(first_half);
+                awaited_count += usize::from(is_awaited);
+                conditions.has_relay_request =
+                    packets.len() + first_halves.len() < MAX_RELAY_PACKET_COUNT;
+            } else {
+                transmits.extend(first_half.map(|half| Transmit::Direct(carrier, half)));
+                transmits.push(Transmit::Direct(carrier, packet));
             }
         }
+        // A first half gets no reply, so a relay must not wait for one.
+        let mut answerable_count = packets.len();
+        packets.append(&mut first_halves);
         for packets in packets.chunks(MAX_RELAY_PACKET_COUNT) {
-            let (reply_count, count) = match std::mem::take(&mut awaited_count).min(packets.len()) {
-                _ if conditions.mode == Mode::Lingering => (0, 0),
+            let max_count = answerable_count.min(packets.len());
+            answerable_count -= max_count;
+            let (reply_count, count) = match std::mem::take(&mut awaited_count).min(max_count) {
+                _ if conditions.mode == Mode::Lingering || max_count == 0 => (0, 0),
                 // These replace requests whose replies are late, and those replies serve as well.
-                ..THRESHOLD => (1, packets.len()),
+                ..THRESHOLD => (1, max_count),
                 count => (THRESHOLD, count),
             };
             let (reply_count, awaited_count) = (reply_count as u8, count as u8);

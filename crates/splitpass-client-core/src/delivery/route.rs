@@ -5,7 +5,7 @@ use std::time::Duration;
 use splitpass_protocol::NodeId;
 use splitpass_protocol::transport::Cookie;
 
-use super::PerCarrier;
+use super::conditions::PerCarrier;
 use super::timers::{DATAGRAM_PATH_LIFETIME, RELAY_BYPASS_DURATION};
 use crate::Carrier::{self, Datagram, Https, Relay};
 

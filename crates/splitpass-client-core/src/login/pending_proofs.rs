@@ -110,11 +110,10 @@ pub(super) async fn deliver_proofs(operation: &mut Operation, precedes_login: bo
     let has_quorum = operation.has_quorum_without(holders);
     operation.client.spawn(async move {
         let mut exchange = Exchange::new(delivery);
-        if has_quorum {
-            let conditions = &mut exchange.driver.scheduler.conditions;
-            conditions.connection_policy = ConnectionPolicy::NEVER;
-            conditions.sends_datagrams_once = precedes_login;
-        }
+        // The attempt has reached each holder on the carrier that its route remembers.
+        let conditions = &mut exchange.driver.scheduler.conditions;
+        conditions.connection_policy = ConnectionPolicy::NEVER;
+        conditions.sends_datagrams_once = precedes_login && has_quorum;
         send_proofs(&mut exchange, &mut proofs, sender).await;
         save_proofs(&exchange.operation, &proofs).await;
     });

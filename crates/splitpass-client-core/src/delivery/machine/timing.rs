@@ -6,13 +6,11 @@ use std::time::Duration;
 
 use splitpass_protocol::THRESHOLD;
 
-use super::{Conditions, Delivery, Mode, Request, RequestKind, Schedule, State};
+use super::Delivery;
+use super::request::{Request, RequestKind, Schedule, State};
 use crate::Carrier::{self, Datagram, Https, Relay};
+use crate::delivery::conditions::{Conditions, Mode};
 use crate::delivery::timers::*;
-
-/// The silence after which a write's connection gets the help of a datagram. It is shorter than the
-/// least time until a retry.
-const LARGE_DATAGRAM_DELAY: Duration = scale(BASE_TIMEOUT, 2, 1);
 
 impl Delivery {
     /// Returns since when the operator is silent, if its next carrier is a connection that only the
@@ -119,19 +117,15 @@ impl Delivery {
             let is_used = move |it: &Carrier| {
                 Some(*it) == last || Some(*it) < last && !(*it == Relay && self.avoids_relay)
             };
-            let large_datagram =
-                (request.has_large_datagram && last == Some(Https)).then_some(Datagram);
-            self.iter_carriers(request).filter(is_used).chain(large_datagram).filter_map(
-                move |carrier| {
-                    let mut time = self.get_transmit_time(request, carrier, conditions)?;
-                    if (carrier, request.kind) == (Relay, RequestKind::Awaited)
-                        && !conditions.has_relay_request
-                    {
-                        time = time.max(self.get_relay_timeout(conditions));
-                    }
-                    Some((time, index, carrier))
-                },
-            )
+            self.iter_carriers(request).filter(is_used).filter_map(move |carrier| {
+                let mut time = self.get_transmit_time(request, carrier, conditions)?;
+                if (carrier, request.kind) == (Relay, RequestKind::Awaited)
+                    && !conditions.has_relay_request
+                {
+                    time = time.max(self.get_relay_timeout(conditions));
+                }
+                Some((time, index, carrier))
+            })
         })
     }
 
@@ -158,11 +152,6 @@ impl Delivery {
             (Datagram, State::Sent) if request.is_probe => {
                 return (count < 2).then_some(last_time + CONNECTION_DELAY);
             }
-            (Datagram, _) if request.has_large_datagram => {
-                let delay = back_off(LARGE_DATAGRAM_DELAY, count, 2 * REQUEST_TIMEOUT);
-                let delay = if state == State::Due && count > 0 { Duration::ZERO } else { delay };
-                return is_blocked.then_some(last_time.max(request.submit_time) + delay);
-            }
             (Relay, _) if request.is_download && relay.is_in_flight => return None,
             // One copy runs at a time, and the first avoids a relay that may have stopped.
             (Relay, State::Due)
@@ -180,7 +169,7 @@ impl Delivery {
             // TCP retransmits by itself, so a silent connection is not replaced.
             (Https, _)
                 if conditions.has_datagram_path
-                    && !request.is_large
+                    && request.fits_datagrams()
                     && !self.route.needs_connection()
                     && let Some((_, time)) =
                         self.silence.connection.filter(|it| it.0 == request.packet.node) =>
@@ -216,6 +205,11 @@ impl Delivery {
             (Relay, State::Failed) if count == 1 && self.iter_carriers(request).count() == 1 => {
                 timeout = Duration::ZERO
             }
+            // Operators agree on a write before they reply, and serve it first in an overload.
+            (Datagram, _) if request.is_large => {
+                return is_blocked
+                    .then_some(last_time + back_off(timeout, count, 2 * REQUEST_TIMEOUT));
+            }
             // Operators serve the same logins, so after two replies only hints prove shedding.
             (Datagram | Relay, _)
                 if is_congested
@@ -235,7 +229,6 @@ impl Delivery {
                 return Some(last_time.max(self.fallback_time) + timeout);
             }
             (Relay | Https, _) if !is_blocked => return None,
-            // Operators agree on a write before they reply.
             (Relay, _) if request.is_large => timeout = timeout.max(CONNECTION_DELAY),
             _ => {}
         }

@@ -125,7 +125,7 @@ fn session_is_checked_while_a_write_reaches_the_operators() {
 #[should_panic(expected = "the timeout follows a repeated search too closely")]
 fn known_issue_wrong_password_is_rejected_beside_two_silent_operators_with_a_short_window() {
     let list_errors = |guess_window_s| -> Vec<_> {
-        let timeouts = (80..92).map(|index| index * SECOND / 10);
+        let timeouts = (70..100).map(|index| index * SECOND / 10);
         let log_in = |timeout| {
             let mut config = SimulationConfig::default();
             config.settings.guess_window_s = guess_window_s;

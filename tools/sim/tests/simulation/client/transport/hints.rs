@@ -6,8 +6,6 @@ use itertools::Itertools as _;
 use splitpass_protocol::transport::Cookie;
 use splitpass_sim::malicious::{Behavior, Coalition};
 
-use splitpass_protocol::transport::MAX_DATAGRAM_BYTES;
-
 use super::*;
 
 const HINTS: [Hint; 6] = [
@@ -234,9 +232,7 @@ fn write_whose_replies_become_errors_or_hints_has_an_unknown_outcome() {
         let fixture = Fixture::new(4);
         fixture.intercept_packets(move |network, transmission| {
             let reply = network.transmit_packet(transmission.clone());
-            if transmission.packet.encode(0).len() <= MAX_DATAGRAM_BYTES
-                && transmission.carrier == Carrier::Datagram
-            {
+            if !is_write(&transmission) {
                 return reply;
             }
             let forge_reply = move |_| match hint {

@@ -12,6 +12,7 @@ mod slow_writes;
 mod timing;
 mod unsent_writes;
 mod update_waits;
+mod write_halves;
 
 use futures::future::ready;
 use splitpass_client_core::{Carrier, CarrierError, Platform};
@@ -118,6 +119,11 @@ impl Fixture {
 
 fn get_counter(transmission: &Transmission) -> u32 {
     transmission.packet.get_id().counter
+}
+
+/// Returns whether the packet has a write or half of one. No other request is as large.
+fn is_write(transmission: &Transmission) -> bool {
+    transmission.packet.encode(0).len() > 600
 }
 
 fn drop_packet() -> PacketFuture {

@@ -128,7 +128,7 @@ fn login_connects_to_the_operators_whose_udp_alone_is_blocked_if_it_needs_them()
 }
 
 #[test]
-fn every_reply_fits_its_datagram_and_only_a_credential_needs_a_connection() {
+fn every_reply_fits_its_datagram_and_no_operation_needs_a_connection() {
     let fixture = Fixture::new(6);
     let capture = fixture.capture_packets();
     let application_key =
@@ -145,8 +145,10 @@ fn every_reply_fits_its_datagram_and_only_a_credential_needs_a_connection() {
         fixture.sleep(LEASE_DURATION).await;
         client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default()).await.unwrap();
         client.delete(USERNAME, NEW_PASSWORD, Default::default()).await.unwrap();
+        // This value is the largest.
+        client.register("bob", PASSWORD, Default::default()).await.unwrap();
     });
-    assert_eq!(capture.list_receivers(Carrier::Https), [1, 2, 3, 4, 5]);
+    assert_eq!(capture.list_receivers(Carrier::Https), [0; 0]);
 }
 
 #[test]
@@ -181,22 +183,4 @@ fn raw_request_reaches_a_chosen_node_even_after_its_keys_were_retired() {
         fixture.block_on(fixture.client.send_request(name.operator, Some(name.id), &request));
     assert!(matches!(reply.unwrap().result, Ok(Response::Status { is_ready: true, .. })));
     assert_eq!(*fixture.requests.lock(), [(name, request)]);
-}
-
-/// An overloaded node leaves new connections in the kernel's queue for longer than an authorization lasts.
-#[test]
-fn write_commits_by_datagram_while_no_connection_is_accepted() {
-    let fixture = Fixture::new(20);
-    let capture = fixture.intercept_packets(|network, transmission| match transmission.carrier {
-        Carrier::Https => futures::future::pending().boxed(),
-        _ => network.transmit_packet(transmission),
-    });
-    let client = fixture.create_routed_client(Udp::Open, None);
-    let change = client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
-    let (result, duration) = fixture.measure(change);
-    assert_eq!(result.map(|receipt| receipt.version), Ok(2));
-    assert!(duration < SECOND, "{duration:?}");
-    assert_eq!(capture.list_receivers(Carrier::Https).len(), 5);
-    // This value is the largest.
-    fixture.block_on(client.register("bob", PASSWORD, Default::default())).unwrap();
 }

@@ -1,7 +1,5 @@
 //! Writes whose operators vanish after the authorization.
 
-use splitpass_protocol::transport::MAX_DATAGRAM_BYTES;
-
 use super::*;
 
 /// Changes the password, while no connection for the write is accepted but that of `reached_operator`.
@@ -12,7 +10,7 @@ fn change_without_connections(udp: Udp, reached_operator: Option<u8>) -> (Client
     fixture.intercept_packets(move |network, transmission| {
         let is_reached = transmission.carrier == Carrier::Datagram
             || Some(transmission.destination.operator.get()) == reached_operator;
-        if transmission.packet.encode(0).len() <= MAX_DATAGRAM_BYTES {
+        if !is_write(&transmission) {
             network.transmit_packet(transmission)
         } else if is_reached {
             let error = CarrierError("connection reset".to_owned());

@@ -106,8 +106,8 @@ fn status_requests_of_a_waiting_write_change_their_carrier_after_the_first_reply
         if is_blocked { drop_packet() } else { network.transmit_packet(transmission) }
     });
     let (result, duration) = fixture.measure(registration);
-    // The status requests leave after 1 s. Four connections follow, at first only the two that a quorum lacks.
-    assert!(result.is_ok() && duration < 2 * TIMEOUT / 3, "{result:?}, {duration:?}");
+    // The connections follow a third of the timeout after the status requests, so the write needs a second try.
+    assert!(result.is_ok() && duration < TIMEOUT, "{result:?}, {duration:?}");
 }
 
 /// With retired keys the download is unsealed, and otherwise sealed.
