@@ -142,7 +142,11 @@ async fn replace_id(service: &Service, id: &str) -> anyhow::Result<String> {
 
 /// Frees a deleted account's username once the operators have shown that its record is gone. Without
 /// the `erase` action they cannot, because a changed password looks like a deleted one.
-async fn free_username(service: &Service, id: &str, username: &str) -> anyhow::Result<()> {
+pub(super) async fn free_username(
+    service: &Service,
+    id: &str,
+    username: &str,
+) -> anyhow::Result<()> {
     let (cluster, database) = (&service.accounts.cluster, &service.database);
     let Some(ticket) = cluster.issue_ticket(username, Action::Erase) else { return Ok(()) };
     // The ticket is older than this check, so it cannot erase a later holder of the username.

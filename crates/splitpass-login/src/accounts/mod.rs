@@ -13,6 +13,8 @@ mod lookups;
 pub mod lost_passwords;
 mod sessions;
 mod store;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -11,13 +11,15 @@ mod postgresql;
 mod postgresql_url;
 mod sqlite;
 mod store;
+#[cfg(test)]
+pub mod tests;
 mod tls;
 mod value;
 
 use std::ops::Deref;
 use std::sync::Arc;
 
-use anyhow::ensure;
+use anyhow::{Context as _, ensure};
 
 pub use self::batcher::{BatchQuery, Batcher};
 pub use self::store::{Item, PERMANENT_LIFETIME_MS, Store};
@@ -157,7 +159,9 @@ impl Database {
         if applied_count < migrations::NAMES.len() {
             migrator::apply_migrations(&Self::connect_for_migration(location)?, None).await?;
         }
-        Ok(database)
+        let advice = "cannot write to the database; check default_transaction_read_only and the \
+            role's privileges";
+        database.check().await.context(advice).map(|()| database)
     }
 
     /// A migration can outlast any request's timeout.

@@ -3,8 +3,8 @@
 use splitpass_protocol::{Nonce, Partition};
 use splitpass_sim::Scheduler;
 use splitpass_verifier::{
-    ExpiringStore, LoginRequest, MAX_CLUSTER_AGE, StoreFuture, Verifier, VerifierConfig,
-    VerifyError,
+    Challenge, ExpiringStore, LoginRequest, MAX_CLUSTER_AGE, StoreFuture, SymmetricKey, Verifier,
+    VerifierConfig, VerifyError,
 };
 
 use super::verifier::{SharedStore, create_verifier, log_in_for, verify_request};
@@ -200,4 +200,51 @@ fn verifier_without_three_answers_for_two_minutes_accepts_no_token() {
     verify_request(&fixture, &verifier, &request).unwrap_err();
     fixture.delay_requests(|_, _| Duration::ZERO);
     verify_request(&fixture, &verifier, &request).unwrap();
+}
+
+fn answer_challenge(fixture: &Fixture, challenge: &Challenge) -> LoginRequest {
+    let request = SessionRequest::from_challenge("default", challenge).unwrap();
+    let login = fixture.client.login(USERNAME, PASSWORD, &request, Default::default());
+    let session = fixture.block_on(login).unwrap();
+    LoginRequest::new(session.encode_token(), session.compute_proof())
+}
+
+#[test]
+fn derived_challenge_is_leased_and_expires_at_each_verifier_with_its_secret() {
+    let (fixture, secrets) = (Fixture::new(9), [SymmetricKey::from_bytes(&[1; 32])]);
+    let [issuer, other] = [(); 2].map(|()| create_verifier(&fixture));
+    // Another verifier's clock may be a second off.
+    for (age_ms, expected_leases, expected) in [
+        (0, [true, true], Ok(())),
+        (2200, [true, false], Ok(())),
+        (3000, [false, false], Ok(())),
+        (301_000, [false, false], Err(VerifyError::UnknownChallenge)),
+    ] {
+        let challenge = issuer.derive_challenge(&secrets[0]);
+        let request = answer_challenge(&fixture, &challenge);
+        fixture.advance_time(Duration::from_millis(age_ms));
+        assert_eq!(
+            [&issuer, &other].map(|it| it.is_leased(challenge.nonce, &secrets)),
+            expected_leases
+        );
+        for verifier in [&issuer, &other] {
+            assert_eq!(
+                fixture.block_on(verifier.verify_derived(&request, &secrets)).map(drop),
+                expected
+            );
+        }
+    }
+}
+
+#[test]
+fn derived_challenge_with_a_changed_nonce_is_refused() {
+    let (fixture, secrets) = (Fixture::new(10), [SymmetricKey::from_bytes(&[1; 32])]);
+    let verifier = create_verifier(&fixture);
+    for index in 0..32 {
+        let mut challenge = verifier.derive_challenge(&secrets[0]);
+        challenge.nonce.0[index] ^= 1;
+        let request = answer_challenge(&fixture, &challenge);
+        let result = fixture.block_on(verifier.verify_derived(&request, &secrets));
+        assert_eq!(result.map(drop), Err(VerifyError::UnknownChallenge));
+    }
 }
