@@ -50,19 +50,18 @@ pub(super) async fn inspect_link(
     let (state, database) = (&service.accounts, &service.database);
     let (link, account) =
         links::inspect_link(&state.store, database, &browser, body.link.get_token()).await?;
-    let username = match &account {
-        Some(account) => account.username.clone(),
-        None => state.store.look_up(database, &link.email).await?.1,
-    };
     let has_login = account.as_ref().is_some_and(|account| account.subject.is_some());
-    Ok(Json(json!({
+    let mut reply = json!({
         "purpose": link.purpose,
         "email": link.email,
-        "username": username,
         "returnPath": link.return_path,
         "isSignUp": !account.as_ref().is_some_and(Account::is_registered),
         "needsRecoveryCode": has_login && !state.cluster.is_granted(Action::Reset),
-    })))
+    });
+    if let (LinkPurpose::Address, Some(account)) = (link.purpose, account) {
+        reply["username"] = account.username.into();
+    }
+    Ok(Json(reply))
 }
 
 /// The tickets are issued under the account's lock, so they are older than a later claim's write.

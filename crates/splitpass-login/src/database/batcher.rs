@@ -12,9 +12,9 @@ const MAX_BATCH_SIZE: usize = 256;
 const MAX_QUEUE_LENGTH: usize = 8192;
 /// Per query. Several keep a distant database busy, and let one connection stall.
 const MAX_RUNNING_BATCH_COUNT: usize = 4;
-/// A statement costs PostgreSQL as much as about ten rows, so calls wait this long for others.
-/// A call that follows a pause does not wait.
-const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(3);
+/// A statement costs PostgreSQL as much as about ten rows, so its calls wait up to this long for
+/// others. A call that follows a pause does not wait. See `journal/login-database.md`.
+const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(10);
 
 /// A query with at most one result row for each call.
 #[derive(Clone, Copy)]
@@ -69,7 +69,7 @@ async fn collect_batches(database: Database, query: BatchQuery, mut queue: mpsc:
         if !calls.is_empty() {
             tokio::spawn(serve_calls(database.clone(), query, calls, permit));
         }
-        if queue.len() < MAX_BATCH_SIZE {
+        if database.is_postgresql() && queue.len() < MAX_BATCH_SIZE {
             sleep_until(next_start_time).await;
         }
     }

@@ -1,8 +1,9 @@
 //! PostgreSQL: a bounded pool of connections to the primary.
 //!
 //! Nothing depends on a connection's state, so a pooler in transaction mode works: each statement
-//! is unnamed and runs in a transaction that sets its own isolation level and timeouts.
+//! is unnamed by default, and runs in a transaction that sets its own isolation level and timeouts.
 
+use std::collections::HashMap;
 use std::error::Error as _;
 use std::future::poll_fn;
 use std::pin::pin;
@@ -17,11 +18,10 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::{ToSql, Type};
-use tokio_postgres::{AsyncMessage, Client};
-use tokio_postgres_rustls::MakeRustlsConnect;
+use tokio_postgres::{AsyncMessage, Client, RowStream, Statement};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::postgresql_url::parse_url;
+use super::postgresql_url::{ConnectionOptions, parse_url};
 use super::{DatabaseError, FromValue, Output, Result, Row, Value};
 
 /// The longest wait for a connection.
@@ -34,8 +34,14 @@ const MAX_IDLE_DURATION: Duration = Duration::from_secs(5);
 /// The second timeout releases the locks of an instance that is paused or cut off.
 const BEGIN: &str = "BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL statement_timeout = 5000;
     SET LOCAL idle_in_transaction_session_timeout = 5000; SET LOCAL client_min_messages = warning";
+/// A kept plan may have been made for an empty table.
+const BEGIN_CALL: &str = concatcp!(
+    BEGIN,
+    "; SET LOCAL jit = off; SET LOCAL enable_seqscan = off;
+    SET LOCAL plan_cache_mode = force_generic_plan"
+);
 /// One locked row must not hold back the other calls of a batch.
-const BEGIN_BATCH: &str = concatcp!(BEGIN, "; SET LOCAL lock_timeout = 500; SET LOCAL jit = off");
+const BEGIN_BATCH: &str = concatcp!(BEGIN_CALL, "; SET LOCAL lock_timeout = 500");
 const BEGIN_MIGRATION: &str = "BEGIN ISOLATION LEVEL READ COMMITTED;
     SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = 0; SET LOCAL tcp_user_timeout = 10000;
     SET LOCAL idle_in_transaction_session_timeout = 5000";
@@ -50,8 +56,7 @@ const SERVER_CHECK: &str = "SELECT pg_is_in_recovery(), EXISTS (
     current_setting('synchronous_commit') = 'off'";
 
 pub(super) struct Pool {
-    config: tokio_postgres::Config,
-    tls: MakeRustlsConnect,
+    options: ConnectionOptions,
     begin_sql: &'static str,
     response_timeout: Duration,
     permits: Arc<Semaphore>,
@@ -70,6 +75,7 @@ pub(super) struct Lease {
 
 struct Connection {
     client: Client,
+    statements: Mutex<HashMap<&'static str, Statement>>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -80,10 +86,8 @@ impl Pool {
     /// Returns a pool that occupies at most `size` of the server's connections.
     pub fn new(url: &str, size: usize) -> anyhow::Result<Self> {
         anyhow::ensure!(size >= 2, "databasePoolSize must be at least 2");
-        let (config, tls) = parse_url(url)?;
         Ok(Self {
-            config,
-            tls,
+            options: parse_url(url)?,
             begin_sql: BEGIN,
             response_timeout: RESPONSE_TIMEOUT,
             // One is left for `SERVER_CHECK`, while the processes of all others still wait.
@@ -106,43 +110,29 @@ impl Pool {
     }
 
     pub async fn run(self: &Arc<Self>, sql: &str, parameters: &[Value]) -> Result<Output> {
-        self.run_pipelined(self.begin_sql, sql, parameters.iter().map(encode).collect()).await
+        let lease = self.acquire().await?;
+        let query = lease.get_client().query_typed_raw(sql, encode_values(parameters));
+        lease.run_pipelined(self.begin_sql, query).await
     }
 
     /// Runs `sql` once, with an array for each column of `inputs`. The last column of its result
     /// is the input's index, from 1.
     pub async fn run_batch(
         self: &Arc<Self>,
-        sql: &str,
+        sql: &'static str,
         inputs: &[Vec<Value>],
     ) -> Result<Vec<Option<Row>>> {
-        let (arrays, is_shared) = (collect_arrays(inputs), inputs.len() > 1);
-        let begin_sql = if is_shared { BEGIN_BATCH } else { self.begin_sql };
-        let output = self.run_pipelined(begin_sql, sql, encode_arrays(&arrays)).await?;
-        assign_rows(output, inputs.len())
-    }
-
-    /// Runs one statement in its own transaction, in one round trip.
-    async fn run_pipelined(
-        self: &Arc<Self>,
-        begin_sql: &str,
-        sql: &str,
-        parameters: Vec<Parameter<'_>>,
-    ) -> Result<Output> {
-        let lease = self.acquire().await?;
-        let client = lease.get_client();
-        // Each future sends its request when it is first polled, and `join3` polls them in order.
-        let requests = futures::future::join3(
-            client.batch_execute(begin_sql),
-            fetch_output(client, sql, parameters),
-            client.batch_execute("COMMIT"),
-        );
-        let result = async {
-            let (begin_result, output, commit_result) = requests.await;
-            lease.is_in_transaction.store(commit_result.is_err(), Ordering::Relaxed);
-            begin_result.and(output).and_then(|output| commit_result.map(|()| output))
+        let (arrays, lease) = (collect_arrays(inputs), self.acquire().await?);
+        let (client, parameters) = (lease.get_client(), encode_arrays(&arrays));
+        let begin_sql = if inputs.len() > 1 { BEGIN_BATCH } else { BEGIN_CALL };
+        let output = if self.options.prepares_batches {
+            let (values, types): (Vec<_>, Vec<_>) = parameters.into_iter().unzip();
+            let statement = lease.prepare(sql, &types).await?;
+            lease.run_pipelined(begin_sql, client.query_raw(&statement, values)).await
+        } else {
+            lease.run_pipelined(begin_sql, client.query_typed_raw(sql, parameters)).await
         };
-        lease.wait_for(result).await
+        assign_rows(output?, inputs.len())
     }
 
     async fn acquire(self: &Arc<Self>) -> Result<Lease> {
@@ -177,7 +167,7 @@ impl Pool {
     }
 
     async fn open_connection(&self) -> Result<Connection> {
-        let (client, mut driver) = self.config.connect(self.tls.clone()).await?;
+        let (client, mut driver) = self.options.config.connect(self.options.tls.clone()).await?;
         let task = tokio::spawn(async move {
             while let Some(Ok(message)) = poll_fn(|context| driver.poll_message(context)).await {
                 if is_unreplicated_commit(&message) {
@@ -185,7 +175,11 @@ impl Pool {
                 }
             }
         });
-        let connection = Connection { client, _task: AbortOnDropHandle::new(task) };
+        let connection = Connection {
+            client,
+            statements: Mutex::default(),
+            _task: AbortOnDropHandle::new(task),
+        };
         let row = connection.client.query_typed_one(SERVER_CHECK, &[]).await?;
         if row.try_get(0)? {
             Err(fail("the PostgreSQL server is a standby"))
@@ -208,14 +202,14 @@ impl Pool {
 
 impl Lease {
     pub async fn run(&self, sql: &str, parameters: &[Value]) -> Result<Output> {
-        let parameters = parameters.iter().map(encode).collect();
-        self.wait_for(fetch_output(self.get_client(), sql, parameters)).await
+        let query = self.get_client().query_typed_raw(sql, encode_values(parameters));
+        self.wait_for(fetch_output(query)).await
     }
 
     /// As [`Pool::run_batch`].
     pub async fn run_batch(&self, sql: &str, inputs: &[Vec<Value>]) -> Result<Vec<Option<Row>>> {
         let arrays = collect_arrays(inputs);
-        let output = fetch_output(self.get_client(), sql, encode_arrays(&arrays));
+        let output = fetch_output(self.get_client().query_typed_raw(sql, encode_arrays(&arrays)));
         assign_rows(self.wait_for(output).await?, inputs.len())
     }
 
@@ -230,8 +224,43 @@ impl Lease {
         Ok(())
     }
 
+    /// Runs `query` in its own transaction, in one round trip.
+    async fn run_pipelined(
+        &self,
+        begin_sql: &str,
+        query: impl Future<Output = Result<RowStream, tokio_postgres::Error>>,
+    ) -> Result<Output> {
+        let client = self.get_client();
+        // Each future sends its request when it is first polled, and `join3` polls them in order.
+        let requests = futures::future::join3(
+            client.batch_execute(begin_sql),
+            fetch_output(query),
+            client.batch_execute("COMMIT"),
+        );
+        let result = async {
+            let (begin_result, output, commit_result) = requests.await;
+            self.is_in_transaction.store(commit_result.is_err(), Ordering::Relaxed);
+            begin_result.and(output).and_then(|output| commit_result.map(|()| output))
+        };
+        self.wait_for(result).await
+    }
+
+    async fn prepare(&self, sql: &'static str, types: &[Type]) -> Result<Statement> {
+        let statements = &self.get_connection().statements;
+        if let Some(statement) = statements.lock().get(sql) {
+            return Ok(statement.clone());
+        }
+        let statement = self.wait_for(self.get_client().prepare_typed(sql, types)).await?;
+        statements.lock().insert(sql, statement.clone());
+        Ok(statement)
+    }
+
     fn get_client(&self) -> &Client {
-        &self.slot.as_ref().expect("only `drop` empties it").0.client
+        &self.get_connection().client
+    }
+
+    fn get_connection(&self) -> &Connection {
+        &self.slot.as_ref().expect("only `drop` empties it").0
     }
 
     async fn wait_for<T>(
@@ -299,11 +328,9 @@ fn fail(message: &str) -> DatabaseError {
 }
 
 async fn fetch_output(
-    client: &Client,
-    sql: &str,
-    parameters: Vec<Parameter<'_>>,
+    query: impl Future<Output = Result<RowStream, tokio_postgres::Error>>,
 ) -> Result<Output, tokio_postgres::Error> {
-    let mut stream = pin!(client.query_typed_raw(sql, parameters).await?);
+    let mut stream = pin!(query.await?);
     let (mut rows, mut names) = (Vec::new(), None::<Arc<[String]>>);
     while let Some(row) = stream.try_next().await? {
         let list_names = || row.columns().iter().map(|column| column.name().to_owned()).collect();
@@ -312,6 +339,10 @@ async fn fetch_output(
         rows.push(Row { column_names, values });
     }
     Ok(Output { rows, changed_count: stream.rows_affected().unwrap_or(0) })
+}
+
+fn encode_values(values: &[Value]) -> Vec<Parameter<'_>> {
+    values.iter().map(encode).collect()
 }
 
 fn encode(value: &Value) -> Parameter<'_> {

@@ -1,4 +1,4 @@
-//! A `postgres://` URL, with the TLS parameters that tokio-postgres leaves to its caller.
+//! A `postgres://` URL, with the parameters that tokio-postgres leaves to its caller.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -10,15 +10,24 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::tls::{TlsOptions, build_tls_config};
 
-const TLS_PARAMETERS: [&str; 4] = ["sslmode", "sslrootcert", "sslcert", "sslkey"];
+const OWN_PARAMETERS: [&str; 5] = ["prepare", "sslmode", "sslrootcert", "sslcert", "sslkey"];
+
+pub(super) struct ConnectionOptions {
+    pub config: Config,
+    pub tls: MakeRustlsConnect,
+    /// Whether each connection keeps the plans of batched queries, which saves PostgreSQL a fifth of
+    /// its time at a peak. It is off, because PgBouncer in transaction mode would confuse their names
+    /// unless it has `max_prepared_statements`. Turn it on elsewhere: see `journal/login-database.md`.
+    pub prepares_batches: bool,
+}
 
 /// Every `sslmode` but `disable` and `no-verify` requires a valid certificate for the host.
 /// `PGUSER`, `PGPASSWORD`, `PGDATABASE` and `PGSSLMODE` supply what the URL omits.
-pub(super) fn parse_url(url: &str) -> anyhow::Result<(Config, MakeRustlsConnect)> {
+pub(super) fn parse_url(url: &str) -> anyhow::Result<ConnectionOptions> {
     let (base, query) = url.split_once('?').unwrap_or((url, ""));
-    let (tls_parameters, others): (HashMap<_, _>, _) =
+    let (mut own_parameters, others): (HashMap<_, _>, _) =
         url::form_urlencoded::parse(query.as_bytes())
-            .partition(|(name, _)| TLS_PARAMETERS.contains(&&**name));
+            .partition(|(name, _)| OWN_PARAMETERS.contains(&&**name));
     let encode =
         |text| percent_encoding::utf8_percent_encode(text, percent_encoding::NON_ALPHANUMERIC);
     let query: Vec<_> =
@@ -48,10 +57,12 @@ pub(super) fn parse_url(url: &str) -> anyhow::Result<(Config, MakeRustlsConnect)
     // A migration's statements have no timeout, so only this notices a server that has vanished.
     config.keepalives_idle(Duration::from_secs(10)).keepalives_interval(Duration::from_secs(5));
 
-    let get_parameter = |name: &str| tls_parameters.get(name).map(|value| value.to_string());
+    let prepares_batches = own_parameters.remove("prepare").map_or(Ok(false), |text| text.parse());
+    let prepares_batches = prepares_batches.context("`prepare` in `database` is invalid")?;
+    let get_parameter = |name: &str| own_parameters.get(name).map(|value| value.to_string());
     let mode = get_parameter("sslmode").or_else(|| read_variable("PGSSLMODE"));
     let has_tls = match mode.as_deref() {
-        None => !tls_parameters.is_empty(),
+        None => !own_parameters.is_empty(),
         Some("disable") => false,
         Some("prefer" | "require" | "verify-ca" | "verify-full" | "no-verify") => true,
         Some(mode) => bail!("the URL in `database` has the unknown sslmode {mode:?}"),
@@ -62,5 +73,6 @@ pub(super) fn parse_url(url: &str) -> anyhow::Result<(Config, MakeRustlsConnect)
         root_file: get_parameter("sslrootcert").filter(|path| path != "system"),
         identity_files: get_parameter("sslcert").zip(get_parameter("sslkey")),
     });
-    Ok((config, MakeRustlsConnect::new(tls.context("cannot set up TLS for `database`")?)))
+    let tls = MakeRustlsConnect::new(tls.context("cannot set up TLS for `database`")?);
+    Ok(ConnectionOptions { config, tls, prepares_batches })
 }

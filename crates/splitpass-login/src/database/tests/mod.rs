@@ -58,5 +58,14 @@ async fn sqlite_rolls_back_and_gives_each_call_of_a_batch_its_row() {
 #[tokio::test]
 async fn postgresql_rolls_back_and_gives_each_call_of_a_batch_its_row() {
     let server = TestServer::start("").await;
-    check_transactions_and_batches(create_database(&server.get_url().into()).await).await;
+    for (query, expected_plans) in [("", false), ("?prepare=true", true)] {
+        let database = create_database(&(server.get_url() + query).into()).await;
+        database.execute("DELETE FROM items", params![]).await.unwrap();
+        check_transactions_and_batches(database.clone()).await;
+        let sql = "SELECT 1 FROM pg_prepared_statements";
+        assert_eq!(
+            database.query_optional(sql, params![]).await.unwrap().is_some(),
+            expected_plans
+        );
+    }
 }
