@@ -31,6 +31,8 @@ const INSERTION: &str = "INSERT INTO sessions (id, browser_id, secret_hash, sour
 const IS_PLAIN: &str = "email IS NOT NULL AND is_suspended = 0 AND has_legacy_account = 0";
 
 /// Inserts the session if the login changes nothing else. It returns no row otherwise.
+///
+/// `OFFSET 0` keeps the index probes. `IS TRUE` keeps a hash table, in place of a quadratic join.
 pub(super) const PLAIN_LOGIN_QUERY: BatchQuery = BatchQuery {
     postgresql: concatcp!(
         "WITH admitted AS MATERIALIZED (
@@ -53,7 +55,7 @@ pub(super) const PLAIN_LOGIN_QUERY: BatchQuery = BatchQuery {
         )
         SELECT account_id, session_epoch, email, is_email_verified, code_serial,
             requested_code_serial, saved_code_serial, index
-        FROM admitted JOIN inserted USING (secret_hash)"
+        FROM admitted WHERE (secret_hash IN (SELECT secret_hash FROM inserted)) IS TRUE"
     ),
     sqlite: concatcp!(
         INSERTION,
