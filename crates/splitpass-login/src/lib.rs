@@ -2,8 +2,6 @@
 //!
 //! [`run_program`] is the `splitpass-login` command. `docs/guide/login-service.md` is its manual.
 
-#![allow(dead_code, unused_imports, reason = "the port of apps/login/src/server is incomplete")]
-
 mod accounts;
 mod api;
 mod commands;

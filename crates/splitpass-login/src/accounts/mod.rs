@@ -27,8 +27,8 @@ pub use self::events::{EventCategory, EventType, list_events};
 use self::legacy::Legacy;
 pub use self::lookups::look_up_login;
 pub use self::sessions::{
-    AccountSummary, SESSION_COLUMNS, SESSION_CONDITION, Session, StoredToken, can_end_session,
-    confirm_session, find_session, find_unconfirmed_session, is_password_current,
+    AccountSummary, SESSION_COLUMNS, SESSION_CONDITION, Session, can_end_session, confirm_session,
+    find_session, find_unconfirmed_session, is_password_current,
 };
 pub use self::store::{AccountStore, AccountTransaction, create_uuid};
 use crate::config::Config;
@@ -70,11 +70,6 @@ impl State {
             session_finder: Batcher::new(database, sessions::FIND_QUERY),
             session_inserter: Batcher::new(database, logins::PLAIN_LOGIN_QUERY),
         })
-    }
-
-    /// Returns how many lookups and logins wait for the database.
-    pub fn get_queue_length(&self) -> usize {
-        self.account_finder.get_queue_length() + self.session_inserter.get_queue_length()
     }
 }
 

@@ -1,5 +1,6 @@
 //! The commands.
 
+mod import_users;
 pub mod serve;
 mod support;
 
@@ -17,6 +18,13 @@ use crate::secrets::Secrets;
 pub enum Command {
     /// Create the tables of a new deployment
     CreateDatabase,
+    /// Add the users of a CSV or JSON file with the columns id and email
+    ImportUsers {
+        file: PathBuf,
+        /// Treat these columns as absent
+        #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+        ignore_columns: Vec<String>,
+    },
     #[command(flatten)]
     Support(SupportCommand),
 }
@@ -30,6 +38,10 @@ pub async fn run_command(
         Command::CreateDatabase => {
             Database::create(&config).await?;
             println!("The database has all tables.");
+        }
+        Command::ImportUsers { file, ignore_columns } => {
+            let (store, _) = open_store(&config).await?;
+            return import_users::import_users(&store, &file, ignore_columns).await;
         }
         Command::Support(command) => {
             let (store, secrets) = open_store(&config).await?;

@@ -48,11 +48,6 @@ impl Batcher {
         self.0.try_send((parameters, reply)).map_err(|_| DatabaseError::Overloaded)?;
         result.await.map_err(|_| DatabaseError::Failed("the service is stopping".to_owned()))?
     }
-
-    /// Returns how many calls wait for a batch to start.
-    pub fn get_queue_length(&self) -> usize {
-        MAX_QUEUE_LENGTH - self.0.capacity()
-    }
 }
 
 async fn collect_batches(database: Database, query: BatchQuery, mut queue: mpsc::Receiver<Call>) {

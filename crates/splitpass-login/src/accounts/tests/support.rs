@@ -24,7 +24,7 @@ const ORIGIN: &str = "http://localhost";
 
 pub struct Fixture {
     pub service: Arc<Service>,
-    pub cluster: TestCluster,
+    _cluster: TestCluster,
 }
 
 impl Fixture {
@@ -41,7 +41,7 @@ impl Fixture {
         let config = Config::parse(&text.to_string(), &cluster.get_directory().0).unwrap();
         create_secrets_file(&config.secrets_file).unwrap();
         Database::create(&config).await.unwrap();
-        Self { service: Service::open(config).await.unwrap(), cluster }
+        Self { service: Service::open(config).await.unwrap(), _cluster: cluster }
     }
 
     /// The server has the isolation level under which transactions fail most often.

@@ -1,0 +1,228 @@
+//! The command `import-users`. An id that exists or was deleted is left alone, so it can be repeated.
+
+use std::collections::{HashMap, HashSet};
+use std::fs::File;
+use std::io::IsTerminal as _;
+use std::path::Path;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::Context as _;
+use itertools::Itertools as _;
+use splitpass_rows::{AccessRules, User, UserReader, UserRow};
+
+use crate::accounts::{AccountStore, normalize_address, raise_decoy_fraction};
+use crate::database::{BatchQuery, Row, params};
+use crate::time::get_time_ms;
+
+const BATCH_SIZE: usize = 2000;
+/// OpenID Connect allows at most 255 ASCII characters in `sub`.
+const MAX_ID_LENGTH: usize = 255;
+
+/// Returns a row for each input that conflicts with no account.
+const INSERTION: BatchQuery = BatchQuery {
+    postgresql: "WITH input AS (
+            SELECT * FROM unnest($1, $2, $3, $4, $5) WITH ORDINALITY
+                AS input (id, email, username, is_email_verified, is_suspended, index)
+        ), inserted AS (
+            INSERT INTO accounts (id, email, username, is_email_verified, is_suspended,
+                has_legacy_account)
+            SELECT id, email, username, is_email_verified, is_suspended, 1 FROM input ORDER BY index
+            ON CONFLICT DO NOTHING RETURNING id, email
+        )
+        SELECT min(index) FROM input WHERE ((id, email) IN (SELECT * FROM inserted)) IS TRUE
+        GROUP BY id",
+    sqlite: "INSERT INTO accounts (id, email, username, is_email_verified, is_suspended,
+            has_legacy_account)
+        VALUES ($1, $2, $3, $4, $5, 1) ON CONFLICT DO NOTHING RETURNING 1",
+};
+
+struct Importer<'a> {
+    store: &'a AccountStore,
+    path: &'a Path,
+    added_count: u64,
+    existing_count: u64,
+    rejected_count: u64,
+    /// `splitpass import` may have taken the hash of such an id's first row.
+    rejected_ids: HashSet<String>,
+}
+
+/// A valid row, with a normalized address.
+struct Entry {
+    lines: [u64; 2],
+    user: User,
+    username: String,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Outcome {
+    Added,
+    /// The id's account was deleted.
+    Deleted,
+    /// An account has the id, the address or the username.
+    Conflict,
+}
+
+pub async fn import_users(
+    store: &AccountStore,
+    path: &Path,
+    ignored_columns: Vec<String>,
+) -> anyhow::Result<ExitCode> {
+    let describe = || format!("cannot read {}", path.display());
+    let unix_time = Duration::from_millis(get_time_ms() as u64);
+    let mut reader = File::open(path)
+        .and_then(|file| UserReader::new(file, AccessRules { ignored_columns, unix_time }))
+        .with_context(describe)?;
+    let mut importer = Importer {
+        store,
+        path,
+        added_count: 0,
+        existing_count: 0,
+        rejected_count: 0,
+        rejected_ids: HashSet::new(),
+    };
+    loop {
+        let rows = std::iter::from_fn(|| reader.read_row().transpose()).take(BATCH_SIZE);
+        let rows = rows.collect::<Result<Vec<_>, _>>().with_context(describe)?;
+        let Some(last_line) = rows.last().map(|row| row.lines[1]) else { break };
+        importer.add_rows(rows).await?;
+        if std::io::stderr().is_terminal() {
+            eprint!("line {last_line}\r");
+        }
+    }
+    let Importer { added_count, existing_count, rejected_count, .. } = importer;
+    println!("{added_count} added, {existing_count} already present, {rejected_count} rejected");
+    Ok(if rejected_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+impl Importer<'_> {
+    /// Adds the first row of each id before the others, because its result decides about them.
+    async fn add_rows(&mut self, rows: Vec<UserRow>) -> anyhow::Result<()> {
+        let mut ids = HashSet::new();
+        let (first_rows, later_rows): (Vec<_>, _) =
+            rows.into_iter().partition(|row| ids.insert(row.id.clone()));
+        for rows in [first_rows, later_rows] {
+            let mut entries = Vec::new();
+            for UserRow { lines, id, user } in rows {
+                match user.map_err(|error| error.to_string()).and_then(|it| self.check_user(it)) {
+                    Ok(user) => {
+                        let username = self.store.derive_username(&user.email, 0);
+                        entries.push(Entry { lines, user, username });
+                    }
+                    Err(reason) => self.reject_row(lines, id.unwrap_or_default(), &reason),
+                }
+            }
+            if !entries.is_empty() {
+                self.add_entries(entries).await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_user(&self, user: User) -> Result<User, String> {
+        let is_printable = user.id.bytes().all(|byte| matches!(byte, b' '..=b'~'));
+        if !is_printable || !(1..=MAX_ID_LENGTH).contains(&user.id.len()) {
+            return Err(format!("the id must have 1 to {MAX_ID_LENGTH} ASCII characters"));
+        } else if self.rejected_ids.contains(&user.id) {
+            return Err(
+                "an earlier row with this `id` was rejected, and may be another user's".into()
+            );
+        }
+        let email = normalize_address(&user.email).ok_or("the column email holds no address")?;
+        Ok(User { email, ..user })
+    }
+
+    async fn add_entries(&mut self, entries: Vec<Entry>) -> anyhow::Result<()> {
+        let (outcomes, mut conflicts) = (self.insert_entries(&entries).await?, Vec::new());
+        for (entry, outcome) in entries.into_iter().zip(outcomes) {
+            match outcome {
+                Outcome::Added => self.added_count += 1,
+                Outcome::Deleted => self.existing_count += 1,
+                Outcome::Conflict => conflicts.push(entry),
+            }
+        }
+        let ids: Vec<_> = conflicts.iter().map(|entry| entry.user.id.clone()).collect();
+        let sql = "SELECT id, email, subject, is_suspended FROM accounts WHERE id = ANY($1)";
+        let rows = self.store.database.query(sql, params![ids]).await?.into_iter();
+        let rows: HashMap<String, Row> =
+            rows.map(|it| it.get(0).map(|id| (id, it))).try_collect()?;
+        for mut entry in conflicts {
+            let reason = match rows.get(&entry.user.id) {
+                Some(row) => find_contradiction(&entry.user, row)?,
+                // The address is taken, or an account that has left it keeps its first username.
+                None => {
+                    let store = self.store;
+                    let (owner, username) =
+                        store.look_up(&store.database, &entry.user.email).await?;
+                    entry.username = username;
+                    let entries = std::slice::from_ref(&entry);
+                    if owner.is_none() && self.insert_entries(entries).await? == [Outcome::Added] {
+                        self.added_count += 1;
+                        continue;
+                    }
+                    Some("another user has this address")
+                }
+            };
+            match reason {
+                Some(reason) => self.reject_row(entry.lines, entry.user.id, reason),
+                None => self.existing_count += 1,
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the entries that conflict with no row and whose accounts were not deleted.
+    async fn insert_entries(&self, entries: &[Entry]) -> anyhow::Result<Vec<Outcome>> {
+        let list_values = |Entry { user, username, .. }: &Entry| {
+            params![&user.id, &user.email, username, user.is_email_verified, user.is_suspended]
+        };
+        let inputs: Vec<_> = entries.iter().map(list_values).collect();
+        let pseudonyms: Vec<_> =
+            entries.iter().map(|entry| self.store.derive_pseudonym(&entry.user.id)).collect();
+
+        let (transaction, start_time) = (self.store.database.begin().await?, Instant::now());
+        let rows = transaction.run_batch(INSERTION, &inputs).await?;
+        // This follows the insertion, because a concurrent deletion can replace an id until then.
+        let sql = "SELECT id FROM accounts WHERE id = ANY($1)";
+        let tombstones = transaction.query(sql, params![pseudonyms.clone()]).await?;
+        let tombstones: HashSet<String> = tombstones.iter().map(|row| row.get(0)).try_collect()?;
+        let mut outcomes = Vec::new();
+        for ((entry, row), pseudonym) in entries.iter().zip(rows).zip(pseudonyms) {
+            let is_deleted = tombstones.contains(&pseudonym);
+            if is_deleted && row.is_some() {
+                let sql = "DELETE FROM accounts WHERE id = $1";
+                transaction.execute(sql, params![&entry.user.id]).await?;
+            }
+            let outcome = row.map_or(Outcome::Conflict, |_| Outcome::Added);
+            outcomes.push(if is_deleted { Outcome::Deleted } else { outcome });
+        }
+        if outcomes.contains(&Outcome::Added) {
+            raise_decoy_fraction(&transaction).await?;
+        }
+        transaction.commit().await?;
+        // A running service polls for SQLite's write lock, and would rarely find it free.
+        if !self.store.database.is_postgresql() {
+            tokio::time::sleep(start_time.elapsed() / 2).await;
+        }
+        Ok(outcomes)
+    }
+
+    fn reject_row(&mut self, [first, last]: [u64; 2], id: String, reason: &str) {
+        self.rejected_ids.insert(id);
+        self.rejected_count += 1;
+        let lines = if first == last { first.to_string() } else { format!("{first}-{last}") };
+        eprintln!("{}:{lines}: {reason}", self.path.display());
+    }
+}
+
+/// Returns why `user` is not the account in `row`, which has its id.
+fn find_contradiction(user: &User, row: &Row) -> anyhow::Result<Option<&'static str>> {
+    let Some(email) = row.get::<Option<String>>("email")? else { return Ok(None) };
+    Ok(if user.is_suspended && !row.get::<bool>("is_suspended")? {
+        Some("the user is disabled, but already has an active account: run suspend-account")
+    } else if email != user.email && row.get::<Option<String>>("subject")?.is_none() {
+        Some("the id already has another address")
+    } else {
+        None
+    })
+}
