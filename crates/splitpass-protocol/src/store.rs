@@ -1,5 +1,7 @@
 //! The ordered key-value store that holds all of a node's state.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::BoxFuture;
 
@@ -7,6 +9,10 @@ use crate::encoding::{DecodeError, decode, encode};
 use crate::message::Refusal;
 
 const DELETION_PAGE_SIZE: usize = 1024;
+/// Begins the header of a value in [`Table::Attempts`]. No encoding has this format version.
+const ATTEMPTS_HEADER_TAG: u8 = 0xa7;
+/// The expiry in a header that stands for every later one.
+const MAX_EXPIRY_MS: u64 = (1 << 48) - 1;
 
 /// A key space. Keys are 1 to 255 bytes long.
 #[derive(
@@ -21,7 +27,7 @@ pub enum Table {
     Instances,
     /// By partition and sequence number: the accounts that were committed.
     Feed,
-    /// By account: unconfirmed attempts.
+    /// By account: unconfirmed attempts. See [`build_attempts_header`].
     Attempts,
     /// Confirmed attempts that a silent peer may ask about.
     Confirmations,
@@ -140,6 +146,15 @@ pub trait Store: Send + Sync + 'static {
     /// it has kept.
     fn confirm_complete(&self) {}
 
+    /// Lets the store delete the rows of [`Table::Attempts`] whose headers expire by `aging_time`. A new
+    /// row expires after about `lifetime`.
+    fn expire_attempts(&self, _aging_time: Duration, _lifetime: Duration) {}
+
+    /// Returns whether [`Store::expire_attempts`] will delete the row of `key`, which then needs no write.
+    fn is_expired_in_bulk(&self, _key: &[u8]) -> bool {
+        false
+    }
+
     /// Tells the store whether logins are waiting for the processor, so that its scrub must slow down.
     fn set_backlogged(&self, _is_backlogged: bool) {}
 
@@ -162,6 +177,21 @@ pub trait Store: Send + Sync + 'static {
     /// Completes when the store has room for bulk writes. Rebuilds and imports wait for it before
     /// each batch, so that they never make [`Store::write`] fail for a login.
     fn wait_for_capacity(&self) -> BoxFuture<'static, ()>;
+}
+
+/// Returns the first bytes of a value in [`Table::Attempts`] that is obsolete from `expiry` on, and that
+/// expiry in milliseconds. Values from before format version 7 have no header.
+pub fn build_attempts_header(expiry: Duration) -> ([u8; 7], u64) {
+    let expiry_ms = expiry.as_nanos().div_ceil(1_000_000).min(MAX_EXPIRY_MS.into()) as u64;
+    let [_, mut header @ ..] = expiry_ms.to_be_bytes();
+    header[0] = ATTEMPTS_HEADER_TAG;
+    (header, expiry_ms)
+}
+
+/// Reverses [`build_attempts_header`], and also returns the rest of `value`.
+pub fn split_attempts_header(value: &[u8]) -> Option<(u64, &[u8])> {
+    let (expiry, rest) = value.strip_prefix(&[ATTEMPTS_HEADER_TAG])?.split_first_chunk::<6>()?;
+    Some((expiry.iter().fold(0, |number, byte| number << 8 | u64::from(*byte)), rest))
 }
 
 impl Table {

@@ -11,6 +11,7 @@ use crate::database::{DatabaseError, Snapshot};
 use crate::directory::{DataDirectory, check_free_space, remove_directory};
 use crate::engine::Engine;
 use crate::error::{DiskError, WithPath};
+use crate::runs::Runs;
 
 /// Writes a data directory that holds exactly the batches up to the returned position. After an error
 /// `destination` has none of its files.
@@ -53,8 +54,9 @@ fn fill_directory(
         let mut ranges = engine.database.list_damaged_ranges();
         let snapshot = engine.database.open_snapshot()?;
         ranges.extend(engine.database.list_damaged_ranges());
+        let runs = engine.overlay.read().runs.clone();
         drop(state);
-        copy_rows(engine, &snapshot, &ranges, &directory.get_database_path(), position)?;
+        copy_rows(engine, (&snapshot, &runs), &ranges, directory, position)?;
         engine.check_pages_intact().map(|()| position)
     });
     let position = match result {
@@ -67,14 +69,16 @@ fn fill_directory(
 
 fn copy_rows(
     engine: &Engine,
-    snapshot: &Snapshot,
+    (snapshot, runs): (&Snapshot, &Runs),
     damaged_ranges: &[DamagedRange],
-    path: &Path,
+    directory: &DataDirectory,
     position: u64,
 ) -> Result<(), DatabaseError> {
     // A corrupt copy says nothing about the store's own database.
     let convert_error = |error| DatabaseError::Io(io::Error::other(error));
+    let path = &directory.get_database_path();
     remove_directory(path)?;
+    remove_directory(&directory.get_runs_path())?;
     let (copy, mut state) = engine.database.create_copy_target(path).map_err(convert_error)?;
     // No replay reaches this position, so an interrupted backup is never mistaken for a whole one.
     state.required_position = position;
@@ -91,6 +95,9 @@ fn copy_rows(
             check_free_space(path, 2 * row_bytes.sum::<usize>() as u64)?;
             copy.commit_changes(table, &chunk, &state).map_err(convert_error)?;
         }
+    }
+    if let Some(run) = runs.write_copy(&directory.get_runs_path())? {
+        copy.commit_run_ids(&[run]).map_err(convert_error)?;
     }
     copy.copy_damaged_ranges(damaged_ranges).map_err(convert_error)?;
     state.checkpoint_position = position;

@@ -9,12 +9,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures::executor::block_on;
+use itertools::Either;
 use splitpass_protocol::store::{StoreError, Table};
 
 use crate::database::DatabaseState;
 use crate::engine::{Engine, POLL_INTERVAL, RETRY_INTERVAL};
 use crate::log::queue::build_closed_error;
 use crate::memtable::Change;
+use crate::runs::maintenance::{add_run, divide_attempts};
 
 /// A checkpoint starts after this much log, which bounds the replay at a restart.
 const CHECKPOINT_LOG_BYTES: u64 = 64 << 20;
@@ -103,8 +105,19 @@ pub(crate) fn write_checkpoint(
     }
 
     state.required_position = state.required_position.max(frozen_position);
+    let report_error = |error| engine.report_database_error(error);
+    let [database_attempts, run_attempts] =
+        divide_attempts(engine, &frozen).map_err(report_error)?;
+    if !run_attempts.is_empty() {
+        commit_chunk(engine, Table::Attempts, &[], state)?;
+        add_run(engine, &run_attempts, frozen_position).map_err(report_error)?;
+    }
     for table in Table::ALL {
-        let mut changes = frozen.iter_table(table).map(Ok::<_, StoreError>);
+        let changes = match table {
+            Table::Attempts => Either::Left(database_attempts.iter().copied()),
+            _ => Either::Right(frozen.iter_table(table)),
+        };
+        let mut changes = changes.map(Ok::<_, StoreError>);
         loop {
             let is_urgent = is_urgent();
             let limit = if is_urgent { URGENT_TRANSACTION_BYTES } else { PACED_TRANSACTION_BYTES };

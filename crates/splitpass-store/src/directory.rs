@@ -11,6 +11,7 @@ use crate::error::{DiskError, WithPath};
 
 pub(crate) const DATABASE_DIRECTORY: &str = "database";
 pub(crate) const LOG_DIRECTORY: &str = "log";
+pub(crate) const RUNS_DIRECTORY: &str = "attempts";
 /// The subdirectory in which a restore or a salvage prepares its copy.
 pub(crate) const STAGING_DIRECTORY: &str = "restoring";
 const QUARANTINE_DIRECTORY: &str = "damaged";
@@ -92,6 +93,7 @@ impl DataDirectory {
     pub(crate) fn remove_backup(path: &Path) -> io::Result<()> {
         if path.join(INCOMPLETE_FILE).exists() {
             remove_directory(&path.join(DATABASE_DIRECTORY))?;
+            remove_directory(&path.join(RUNS_DIRECTORY))?;
             remove_file(&path.join(FORMAT_FILE))?;
             remove_file(&path.join(INCOMPLETE_FILE))?;
         }
@@ -132,6 +134,10 @@ impl DataDirectory {
 
     pub(crate) fn get_log_path(&self) -> PathBuf {
         self.path.join(LOG_DIRECTORY)
+    }
+
+    pub(crate) fn get_runs_path(&self) -> PathBuf {
+        self.path.join(RUNS_DIRECTORY)
     }
 
     pub(crate) fn has_quarantine(&self) -> bool {

@@ -1,13 +1,14 @@
-//! Reads and writes across the three layers: active memtable, frozen memtable and database.
+//! Reads and writes across the layers: active memtable, frozen memtable, runs and database.
 
+use std::borrow::Cow;
 use std::cmp::Ordering;
-use std::iter::Peekable;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use itertools::Itertools;
 use parking_lot::{Condvar, Mutex, RwLock};
 use smallvec::SmallVec;
 use splitpass_protocol::store::{Row, StoreError, Table, WriteBatch};
@@ -18,8 +19,10 @@ use crate::directory::DataDirectory;
 use crate::guard::{Guard, GuardStatus};
 use crate::log::queue::{LogQueue, Signal};
 use crate::log::segments::SegmentPool;
-use crate::memtable::{Change, Memtable};
+use crate::memtable::{Change, Memtable, OwnedChange};
 use crate::revisions::Revisions;
+use crate::runs::Runs;
+use crate::runs::maintenance::RunState;
 
 /// How often background threads look for work.
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -40,6 +43,7 @@ pub(crate) struct Engine {
     pub(crate) database: Database,
     /// Held for the whole of a checkpoint.
     pub(crate) database_state: Mutex<DatabaseState>,
+    pub(crate) run_state: RunState,
     /// Shared by backups, whose snapshots a scrub waits for.
     pub(crate) backup_lock: RwLock<()>,
     pub(crate) log: LogQueue,
@@ -67,6 +71,7 @@ pub(crate) struct Overlay {
     /// The memtable that a checkpoint is moving to the database, with its last position.
     pub(crate) frozen: Option<(Arc<Memtable>, u64)>,
     pub(crate) freeze_count: u64,
+    pub(crate) runs: Runs,
 }
 
 #[derive(Default)]
@@ -107,6 +112,11 @@ impl Overlay {
         self.active.get_memory_bytes() + frozen_bytes
     }
 
+    /// Returns the runs that may have rows of `table`.
+    fn get_runs(&self, table: Table) -> Option<Runs> {
+        (table == Table::Attempts && !self.runs.is_empty()).then(|| self.runs.clone())
+    }
+
     fn get_frozen(&self, table: Table, key: &[u8]) -> Option<Option<&[u8]>> {
         self.frozen.as_ref()?.0.get(table, key)
     }
@@ -122,8 +132,12 @@ impl Engine {
             {
                 return Ok(value.map(<[u8]>::to_vec));
             }
-            // The database may read from the disk, so no lock is held while it is read.
+            let runs = overlay.get_runs(table);
+            // The lower layers may read from the disk, so no lock is held meanwhile.
             drop(overlay);
+            if let Some(value) = runs.map(|runs| runs.get(key)).transpose()?.flatten() {
+                return Ok(value);
+            }
             let value = match self.guard.is_damaged() {
                 // A file with one corrupt page gets every check, also of the neighboring leaves.
                 true => self.database.get_through_snapshot(table, key)?,
@@ -168,7 +182,7 @@ impl Engine {
         self.check_pages_intact()?;
         let overlay = self.overlay.read();
         let snapshot = self.database.open_snapshot()?;
-        let frozen = overlay.frozen.clone();
+        let (frozen, runs) = (overlay.frozen.clone(), overlay.get_runs(table));
         let mut live_count = 0;
         let active_changes: Vec<_> = (overlay.active.iter_range(table, first_key, last_key))
             .take_while(|(_, value)| {
@@ -180,17 +194,17 @@ impl Engine {
             .collect();
         drop(overlay);
 
-        let active_rows = active_changes.iter().map(|(key, value)| (&key[..], value.as_deref()));
+        let active_rows = active_changes.into_iter().map(Ok).map(convert_owned_row);
         let frozen_rows =
             frozen.iter().flat_map(|(frozen, _)| frozen.iter_range(table, first_key, last_key));
-        let stored_rows = (snapshot.iter_from(table, first_key)?)
-            .take_while(|row| !matches!(row, Ok((key, _)) if *key > last_key));
-        let lower_rows = merge_layers(frozen_rows.peekable(), stored_rows.peekable());
-        merge_layers(active_rows.peekable(), lower_rows.peekable())
-            .filter_map(|row| {
-                row.map(|(key, value)| value.map(|value| (key.to_vec(), value.to_vec())))
-                    .transpose()
-            })
+        let is_in_range = |row: &LayerRow| !matches!(row, Ok((key, _)) if **key > *last_key);
+        let run_rows = runs.iter().flat_map(|runs| runs.iter_from(first_key));
+        let run_rows = run_rows.map(convert_owned_row).take_while(is_in_range);
+        let stored_rows = snapshot.iter_from(table, first_key)?.map(convert_borrowed_row);
+        let rows = merge_layers(run_rows, stored_rows.take_while(is_in_range));
+        let rows = merge_layers(frozen_rows.map(Ok).map(convert_borrowed_row), rows);
+        merge_layers(active_rows, rows)
+            .filter_map_ok(|(key, value)| Some((key.into_owned(), value?.into_owned())))
             .take(limit)
             .collect()
     }
@@ -207,8 +221,12 @@ impl Engine {
             let overlay = self.overlay.read();
             freeze_count.get_or_insert(overlay.freeze_count);
             let is_frozen = overlay.get_frozen(mutation.table, &mutation.key).is_some();
+            let runs = overlay.get_runs(mutation.table);
             drop(overlay);
-            is_stored.push(is_frozen || self.may_be_in_database(mutation.table, &mutation.key));
+            is_stored.push(
+                is_frozen
+                    || may_be_stored(&self.database, runs.as_ref(), mutation.table, &mutation.key),
+            );
         }
 
         let mut overlay = self.overlay.write();
@@ -297,10 +315,18 @@ impl Engine {
         let memory_bytes = self.overlay.read().get_memory_bytes();
         memory_bytes < self.options.memory_budget_bytes / 2 && self.log.has_bulk_capacity()
     }
+}
 
-    fn may_be_in_database(&self, table: Table, key: &[u8]) -> bool {
-        !matches!(self.database.get(table, key), Ok(None))
-    }
+/// Returns whether a layer below the memtables may have a value of `key`.
+pub(crate) fn may_be_stored(
+    database: &Database,
+    runs: Option<&Runs>,
+    table: Table,
+    key: &[u8],
+) -> bool {
+    let runs = runs.filter(|_| table == Table::Attempts);
+    runs.is_some_and(|runs| !matches!(runs.get(key), Ok(None | Some(None))))
+        || !matches!(database.get(table, key), Ok(None))
 }
 
 pub(crate) fn validate_batch(batch: &WriteBatch) -> Result<(), StoreError> {
@@ -327,20 +353,26 @@ fn validate_key(key: &[u8]) -> Result<(), StoreError> {
     )))
 }
 
-/// Merges two sorted layers. For equal keys `upper` wins.
+/// A key and its value or a tombstone, from any layer.
+type LayerRow<'a> = Result<(Cow<'a, [u8]>, Option<Cow<'a, [u8]>>), DatabaseError>;
+
+fn convert_borrowed_row(row: Result<Change<'_>, DatabaseError>) -> LayerRow<'_> {
+    row.map(|(key, value)| (key.into(), value.map(Cow::from)))
+}
+
+fn convert_owned_row<'a>(row: Result<OwnedChange, DatabaseError>) -> LayerRow<'a> {
+    row.map(|(key, value)| (key.into(), value.map(Cow::from)))
+}
+
+/// Merges two sorted layers. For equal keys `upper` wins, and an error precedes every row.
 fn merge_layers<'a>(
-    mut upper: Peekable<impl Iterator<Item = Change<'a>>>,
-    mut lower: Peekable<impl Iterator<Item = Result<Change<'a>, DatabaseError>>>,
-) -> impl Iterator<Item = Result<Change<'a>, DatabaseError>> {
-    std::iter::from_fn(move || {
-        let ordering = match (upper.peek(), lower.peek()) {
-            (Some((upper_key, _)), Some(Ok((lower_key, _)))) => upper_key.cmp(lower_key),
-            (Some(_), None) => Ordering::Less,
-            _ => Ordering::Greater,
-        };
-        if ordering == Ordering::Equal {
-            lower.next();
-        }
-        if ordering == Ordering::Greater { lower.next() } else { upper.next().map(Ok) }
-    })
+    upper: impl Iterator<Item = LayerRow<'a>>,
+    lower: impl Iterator<Item = LayerRow<'a>>,
+) -> impl Iterator<Item = LayerRow<'a>> {
+    let compare = |upper: &LayerRow, lower: &LayerRow| match (upper, lower) {
+        (Ok((upper_key, _)), Ok((lower_key, _))) => upper_key.cmp(lower_key),
+        (Err(_), _) => Ordering::Less,
+        (_, Err(_)) => Ordering::Greater,
+    };
+    upper.merge_join_by(lower, compare).map(|rows| rows.reduce(|upper, _| upper))
 }

@@ -12,6 +12,7 @@ mod directory;
 mod engine;
 mod error;
 mod excerpt;
+mod filter;
 mod guard;
 mod log;
 mod memtable;
@@ -19,6 +20,7 @@ mod options;
 mod recovery;
 mod restore;
 mod revisions;
+mod runs;
 mod scrub;
 mod statistics;
 mod store;
@@ -35,5 +37,6 @@ pub use self::store::DiskStore;
 
 /// The version of the files in a data directory. Each one reads the earlier ones as they are: version 2
 /// added damaged ranges, version 3 the status of an invalid share, version 4 the store's owner and its
-/// archived runs, version 5 a record's lineage, and version 6 the digest file and further rows.
-pub const FORMAT_VERSION: u32 = 6;
+/// archived runs, version 5 a record's lineage, version 6 the digest file and further rows, and version 7
+/// the runs and the header of attempts.
+pub const FORMAT_VERSION: u32 = 7;

@@ -14,6 +14,7 @@ type Key = SmallVec<[u8; 40]>;
 
 /// A key and its value, or `None` for a tombstone.
 pub(crate) type Change<'a> = (&'a [u8], Option<&'a [u8]>);
+pub(crate) type OwnedChange = (Vec<u8>, Option<Vec<u8>>);
 
 #[derive(Default)]
 pub(crate) struct Memtable {
@@ -64,4 +65,9 @@ impl Memtable {
             .range::<[u8], _>((Included(first_key), Included(last_key)))
             .map(|(key, value)| (key.as_slice(), value.as_deref()))
     }
+}
+
+/// Returns a number that never decreases as `key` increases.
+pub(crate) fn get_key_prefix(key: &[u8]) -> u64 {
+    u64::from_be_bytes(std::array::from_fn(|index| key.get(index).copied().unwrap_or(0)))
 }

@@ -13,7 +13,7 @@ use crate::directory::{
     DATABASE_DIRECTORY, DataDirectory, LOG_DIRECTORY, STAGING_DIRECTORY, create_directory,
     remove_directory, sync_parent_directory,
 };
-use crate::engine::{Engine, Overlay};
+use crate::engine::{Engine, Overlay, may_be_stored};
 use crate::error::{DiskError, WithPath};
 use crate::guard::{FileIdentity, Guard, GuardRecord, GuardStatus};
 use crate::log::format::{BLOCK_BYTES, LogReplay};
@@ -22,11 +22,14 @@ use crate::log::replay::ReplayedLog;
 use crate::log::segments::{Segment, SegmentPool};
 use crate::log::writer::LogWriter;
 use crate::memtable::Memtable;
+use crate::runs::{Runs, get_filter_budget_bytes};
 
 /// The contents of a data directory after replay.
 struct Contents {
     database: Database,
     state: DatabaseState,
+    runs: Runs,
+    has_lost_run: bool,
     memtable: Memtable,
     replay: LogReplay,
     segments: Vec<Segment>,
@@ -47,7 +50,7 @@ pub(crate) fn recover_store(
     // No scrub would erase the credentials in the copy of an abandoned restore.
     remove_directory(&data_path.join(STAGING_DIRECTORY)).with_path(data_path)?;
     let guard_record = GuardRecord::read(guard_path).with_path(guard_path)?;
-    let contents = load_or_quarantine(&directory, guard_record.as_ref(), data_path)?;
+    let contents = load_or_quarantine(&directory, guard_record.as_ref(), options)?;
     let identity = contents.database.get_identity();
     let (status, origin) = match find_suspicion(&contents, guard_record.as_ref(), identity) {
         None => (GuardStatus::Intact(identity), StoreOrigin::Intact),
@@ -63,6 +66,11 @@ pub(crate) fn recover_store(
     let guard_file = guard_file.map_or_else(|| Guard::lock_file(options), Ok)?;
     let guard = Guard::create(guard_file, guard_path, record).with_path(guard_path)?;
     contents.database.clear_damaged_ranges(is_in_metadata).with_path(data_path)?;
+    let runs_path = directory.get_runs_path();
+    if contents.has_lost_run {
+        contents.runs.commit_list(&runs_path, &contents.database).with_path(data_path)?;
+    }
+    contents.runs.remove_other_files(&runs_path, |_| true).with_path(&runs_path)?;
     for (path, offset) in &contents.stale_headers {
         (Segment::open(path.clone()))
             .and_then(|mut segment| segment.write_durably(*offset, &[0; BLOCK_BYTES]))
@@ -78,10 +86,15 @@ pub(crate) fn recover_store(
     let engine = Engine {
         options: options.clone(),
         store_id,
-        overlay: RwLock::new(Overlay { active: contents.memtable, ..Overlay::default() }),
+        overlay: RwLock::new(Overlay {
+            active: contents.memtable,
+            runs: contents.runs,
+            ..Overlay::default()
+        }),
         login_revisions: Default::default(),
         database: contents.database,
         database_state: Mutex::new(contents.state),
+        run_state: Default::default(),
         backup_lock: RwLock::new(()),
         log: LogQueue::new(position),
         segments: SegmentPool::new(log_path, contents.segments, contents.state.checkpoint_position),
@@ -103,12 +116,14 @@ pub(crate) fn recover_store(
 fn load_or_quarantine(
     directory: &DataDirectory,
     guard_record: Option<&GuardRecord>,
-    data_path: &Path,
+    options: &StoreOptions,
 ) -> Result<Contents, DiskError> {
+    let data_path = &options.directory;
     let is_verification_due = guard_record.is_some_and(|it| it.status == GuardStatus::Damaged);
+    let load = || load_contents(directory, options, is_verification_due);
     let result = match is_verification_due {
-        true => verify_database(directory).and_then(|()| load_contents(directory)),
-        false => load_contents(directory),
+        true => verify_database(directory).and_then(|()| load()),
+        false => load(),
     };
     let Err(error @ DatabaseError::Corrupt(_)) = result else { return result.with_path(data_path) };
     tracing::error!(%error, "moving the database to the subdirectory `damaged`");
@@ -116,14 +131,14 @@ fn load_or_quarantine(
     let result = salvage_database(directory, &staging_path);
     remove_directory(&staging_path).with_path(data_path)?;
     match result {
-        Ok(()) => match load_contents(directory) {
+        Ok(()) => match load() {
             Err(error @ DatabaseError::Corrupt(_)) => tracing::error!(%error, "starting empty"),
             result => return result.with_path(data_path),
         },
         Err(error) => tracing::error!(%error, "cannot keep the valid rows; starting empty"),
     }
     directory.quarantine_files(&[DATABASE_DIRECTORY, LOG_DIRECTORY]).with_path(data_path)?;
-    load_contents(directory).with_path(data_path)
+    load().with_path(data_path)
 }
 
 /// Replaces the database with a copy of its valid rows, which it prepares in `staging_path`.
@@ -148,7 +163,11 @@ fn verify_database(directory: &DataDirectory) -> Result<(), DatabaseError> {
         .map(drop)
 }
 
-fn load_contents(directory: &DataDirectory) -> Result<Contents, DatabaseError> {
+fn load_contents(
+    directory: &DataDirectory,
+    options: &StoreOptions,
+    is_verification_due: bool,
+) -> Result<Contents, DatabaseError> {
     let (database, state) = Database::open(&directory.get_database_path())?;
     // A node cannot start without these tables, so their damage must be known by now.
     for table in [Table::Metadata, Table::Digests] {
@@ -156,13 +175,20 @@ fn load_contents(directory: &DataDirectory) -> Result<Contents, DatabaseError> {
             database.open_snapshot()?.iter_from(table, &[])?.try_for_each(|row| row.map(drop))
         })?;
     }
+    let file = DatabaseFile::open(&directory.get_database_path())?;
+    let (runs, has_all_runs) = Runs::open(
+        &directory.get_runs_path(),
+        &file.map(|file| file.read_run_ids()).transpose()?.unwrap_or_default(),
+        is_verification_due,
+        get_filter_budget_bytes(options),
+    )?;
     let log_path = directory.get_log_path();
     create_directory(&log_path)?;
     let mut memtable = Memtable::default();
     let log = ReplayedLog::read(&log_path, &state, |batch: WriteBatch| {
         for mutation in batch.0 {
             let needs_tombstone = mutation.value.is_none()
-                && !matches!(database.get(mutation.table, &mutation.key), Ok(None));
+                && may_be_stored(&database, Some(&runs), mutation.table, &mutation.key);
             memtable.apply_mutation(mutation, needs_tombstone);
         }
     })?;
@@ -190,7 +216,18 @@ fn load_contents(directory: &DataDirectory) -> Result<Contents, DatabaseError> {
             Some(LogWriter { segment, offset: range.end.next_multiple_of(BLOCK_BYTES) as u64 });
     }
     let replay = log.replay;
-    Ok(Contents { database, state, memtable, replay, segments, writer, stale_headers })
+    let has_lost_run = !has_all_runs;
+    Ok(Contents {
+        database,
+        state,
+        runs,
+        has_lost_run,
+        memtable,
+        replay,
+        segments,
+        writer,
+        stale_headers,
+    })
 }
 
 /// Returns why the contents may lack a batch that was once durable.
@@ -205,6 +242,7 @@ fn find_suspicion(
     match record.status {
         _ if record.store_id != contents.state.store_id => Some("the data directory was replaced"),
         _ if contents.replay.has_gap() => Some("a synced part of the log is corrupt"),
+        _ if contents.has_lost_run => Some("a run of attempts is missing or corrupt"),
         _ if contents.replay.get_position() < record.high_water_mark => {
             Some("the log ends before the high-water mark")
         }

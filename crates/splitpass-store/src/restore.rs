@@ -8,12 +8,14 @@ use splitpass_protocol::store::{Store, StoreError};
 
 use crate::database::{DatabaseError, DatabaseFile, DigestFile};
 use crate::directory::{
-    DATABASE_DIRECTORY, FORMAT_FILE, LOG_DIRECTORY, STAGING_DIRECTORY, create_directory,
-    is_complete_backup, list_entries, read_format_version, remove_directory, sync_directory,
+    DATABASE_DIRECTORY, FORMAT_FILE, LOG_DIRECTORY, RUNS_DIRECTORY, STAGING_DIRECTORY,
+    create_directory, is_complete_backup, list_entries, read_format_version, remove_directory,
+    sync_directory,
 };
 use crate::error::{DiskError, WithPath};
 use crate::guard::Guard;
 use crate::log::replay::{ReplayedLog, list_segments};
+use crate::runs::Runs;
 use crate::{DiskStore, StoreExcerpt, StoreOptions};
 
 impl DiskStore {
@@ -43,7 +45,7 @@ impl DiskStore {
             return Err(DiskError::Occupied(destination.clone()));
         }
         let guard_file = Guard::lock_existing_file(options)?;
-        for name in [DATABASE_DIRECTORY, LOG_DIRECTORY, STAGING_DIRECTORY] {
+        for name in [DATABASE_DIRECTORY, LOG_DIRECTORY, RUNS_DIRECTORY, STAGING_DIRECTORY] {
             remove_directory(&destination.join(name)).with_path(destination)?;
         }
 
@@ -55,7 +57,7 @@ impl DiskStore {
         prepare_copy().inspect_err(|_: &DiskError| _ = remove_directory(staging_path))?;
         let _guard = guard_file.map(|file| Guard::mark_suspect(file, options)).transpose()?;
         // The format file completes the move.
-        for name in [DATABASE_DIRECTORY, LOG_DIRECTORY, FORMAT_FILE] {
+        for name in [DATABASE_DIRECTORY, LOG_DIRECTORY, RUNS_DIRECTORY, FORMAT_FILE] {
             (fs::rename(staging_path.join(name), destination.join(name)))
                 .and_then(|()| sync_directory(destination))
                 .with_path(destination)?;
@@ -64,7 +66,7 @@ impl DiskStore {
     }
 }
 
-/// Durably copies the database, the log, which only a stopped node's directory has, and the format file.
+/// Durably copies the database, its runs, the log, which only a stopped node's directory has, and the format file.
 fn copy_files(source: &Path, destination: &Path) -> Result<(), DiskError> {
     let copy_file = |path: &Path, directory: &Path| -> io::Result<()> {
         let copy_path = directory.join(path.file_name().unwrap_or_default());
@@ -76,7 +78,11 @@ fn copy_files(source: &Path, destination: &Path) -> Result<(), DiskError> {
     let database_path = source.join(DATABASE_DIRECTORY);
     let database_paths = [DatabaseFile::build_path, DigestFile::build_path]
         .map(|build_path| build_path(&database_path));
+    let runs_path = source.join(RUNS_DIRECTORY);
+    let run_names = runs_path.exists().then(|| list_entries(&runs_path)).transpose();
+    let run_names = run_names.with_path(source)?.unwrap_or_default();
     for (name, paths) in [
+        (RUNS_DIRECTORY, run_names.iter().map(|name| runs_path.join(name)).collect()),
         (DATABASE_DIRECTORY, database_paths.into_iter().filter(|path| path.exists()).collect()),
         (LOG_DIRECTORY, list_segments(&source.join(LOG_DIRECTORY)).with_path(source)?),
         ("", vec![source.join(FORMAT_FILE)]),
@@ -97,6 +103,10 @@ fn verify_files(path: &Path) -> Result<(), DatabaseError> {
     let lost_row_count = file.verify()?;
     if lost_row_count > 0 {
         return Err(build_error(&format!("{lost_row_count} rows do not match their checksums")));
+    }
+    let (_, is_complete) = Runs::open(&path.join(RUNS_DIRECTORY), &file.read_run_ids()?, true, 0)?;
+    if !is_complete {
+        return Err(build_error("a run of attempts is missing or invalid"));
     }
     let state = file.read_state()?.ok_or_else(|| build_error("the state row is missing"))?;
     let log = ReplayedLog::read(&path.join(LOG_DIRECTORY), &state, drop)?;

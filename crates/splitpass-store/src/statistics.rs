@@ -21,7 +21,7 @@ pub struct StoreStatistics {
     pub durable_position: u64,
     /// The memory held by writes that await a checkpoint.
     pub memory_bytes: u64,
-    /// The size of the LMDB file.
+    /// The size of the LMDB file and of the runs of attempts.
     pub database_bytes: u64,
     /// The bytes appended to the log.
     pub log_written_bytes: u64,

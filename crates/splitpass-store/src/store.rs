@@ -18,7 +18,7 @@ use crate::engine::Engine;
 use crate::error::{DiskError, WithPath};
 use crate::guard::{Guard, GuardRecord, GuardStatus};
 use crate::log::writer::LogWriter;
-use crate::{StoreOptions, StoreStatistics, backup, checkpoint, log, recovery, scrub};
+use crate::{StoreOptions, StoreStatistics, backup, checkpoint, log, recovery, runs, scrub};
 
 /// A [`Store`] in a directory. Dropping it flushes the log and stops its threads.
 pub struct DiskStore {
@@ -69,6 +69,7 @@ impl DiskStore {
         store.spawn_thread("store-log", |engine| writer.commit_groups(engine))?;
         store.spawn_thread("store-files", log::writer::maintain_files)?;
         store.spawn_thread("store-checkpoint", checkpoint::run_checkpoints)?;
+        store.spawn_thread("store-runs", runs::maintenance::run_maintenance)?;
         store.spawn_thread("store-scrub", scrub::run_scrubs)?;
         Ok(store)
     }
@@ -104,6 +105,7 @@ impl DiskStore {
     pub fn get_statistics(&self) -> StoreStatistics {
         let Engine { log, counters, overlay, database, guard, .. } = &*self.engine;
         let memory_bytes = overlay.read().get_memory_bytes() as u64;
+        let runs = overlay.read().runs.clone();
         StoreStatistics {
             is_healthy: log.check_writable().is_ok()
                 && !counters.has_checkpoint_failed.load(Relaxed)
@@ -116,7 +118,7 @@ impl DiskStore {
             durable_position: log.get_durable_position(),
             written_position: log.get_written_position(),
             memory_bytes,
-            database_bytes: database.get_file_bytes(),
+            database_bytes: database.get_file_bytes() + runs.get_file_bytes(),
             log_written_bytes: counters.log_written_bytes.load(Relaxed),
             sync_count: counters.sync_count.load(Relaxed),
             sync_duration: Duration::from_nanos(counters.sync_nanoseconds.load(Relaxed)),
@@ -199,6 +201,16 @@ impl Store for DiskStore {
 
     fn confirm_complete(&self) {
         self.engine.is_quarantine_obsolete.store(true, Relaxed);
+    }
+
+    fn expire_attempts(&self, aging_time: Duration, lifetime: Duration) {
+        let times_ms = (aging_time.as_millis() as u64, lifetime.as_millis() as u64);
+        *self.engine.run_state.aging.lock() = Some(times_ms);
+    }
+
+    fn is_expired_in_bulk(&self, key: &[u8]) -> bool {
+        let runs = self.engine.overlay.read().runs.clone();
+        matches!(runs.get(key), Ok(Some(_)))
     }
 
     fn set_backlogged(&self, is_backlogged: bool) {

@@ -1,18 +1,19 @@
 //! The durable sliding log of one account's unconfirmed attempts.
 
+mod row;
+
 use std::borrow::Borrow;
 use std::cmp::Reverse;
-use std::io::{self, Read};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_protocol::cluster::Settings;
-use splitpass_protocol::encoding::decode;
 use splitpass_protocol::statement::Confirmation;
-use splitpass_protocol::store::{LogPosition, StoreError, Table, WriteBatch};
+use splitpass_protocol::store::{LogPosition, Mutation, StoreError, Table, WriteBatch};
 use splitpass_protocol::ticket::Action;
 use splitpass_protocol::{AccountId, AttemptId};
 
+use self::row::Row;
 use super::evaluations::{CredentialId, Evaluations, UnprovedEvaluation};
 use super::gauges::Expiries;
 use super::proof::Proof;
@@ -103,14 +104,6 @@ pub(super) struct Entry {
     is_renewed: bool,
 }
 
-/// A value in [`Table::Attempts`].
-#[derive(Debug, Default, BorshSerialize)]
-struct Row {
-    entries: Vec<Entry>,
-    /// Absent before format version 6.
-    evaluations: Evaluations,
-}
-
 /// The unexpired entries and evaluations of one account. The second field is what the gauges have
 /// counted for its row.
 ///
@@ -118,17 +111,6 @@ struct Row {
 /// same password under every key.
 #[derive(Debug, Default)]
 pub(super) struct AttemptLog(Row, Expiries);
-
-impl BorshDeserialize for Row {
-    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let (entries, mut first_byte) = (Vec::deserialize_reader(reader)?, [0]);
-        let evaluations = match reader.read(&mut first_byte)? {
-            0 => Evaluations::default(),
-            _ => Evaluations::deserialize_reader(&mut first_byte.chain(reader))?,
-        };
-        Ok(Self { entries, evaluations })
-    }
-}
 
 impl Limits {
     pub(super) fn new(settings: &Settings) -> Self {
@@ -271,7 +253,7 @@ impl AttemptLog {
 
     /// Decodes a row without the entries that have expired at `aging_time`.
     pub(super) fn decode(bytes: &[u8], aging_time: Duration) -> Result<Self, StoreError> {
-        let mut row: Row = decode(bytes)?;
+        let mut row = Row::decode_value(bytes)?;
         row.entries.retain(|entry| entry.get_expiry() > aging_time);
         row.evaluations.remove_where(|it| it.get_expiry() <= aging_time);
         let expiries = Expiries::new(&row.entries);
@@ -284,13 +266,9 @@ impl AttemptLog {
         node: &Node,
         account: &AccountId,
     ) -> Result<LogPosition, StoreError> {
-        let mut batch = WriteBatch::default();
-        if self.is_empty() {
-            batch.delete(Table::Attempts, &account.0);
-        } else {
-            batch.put(Table::Attempts, &account.0, &self.0);
-        }
-        let position = node.store.write(batch)?;
+        let (key, value) = (account.0.to_vec(), (!self.is_empty()).then(|| self.0.encode_value()));
+        let position =
+            node.store.write(WriteBatch(vec![Mutation { table: Table::Attempts, key, value }]))?;
         let old_expiries = std::mem::replace(&mut self.1, Expiries::new(&self.0.entries));
         let limits = Limits::new(node.get_cluster().get_settings());
         node.login.counters.gauges.record_write(account, &old_expiries, &self.1, &limits);
@@ -538,7 +516,6 @@ impl Node {
 #[cfg(test)]
 pub(super) mod tests {
     use splitpass_crypto::Digest;
-    use splitpass_protocol::encoding::encode;
 
     use super::*;
 
@@ -608,21 +585,5 @@ pub(super) mod tests {
         assert_eq!(log.0.evaluations.get_all().len(), 9 * limits.total - 1);
         let (attempt, credential) = (build_key(0).attempt, Digest([1; 32]).into());
         assert!(!log.permits_evaluation(attempt, credential, false, &limits));
-    }
-
-    #[test]
-    fn row_of_an_earlier_format_has_its_entries_and_no_evaluation() {
-        let entries = build_log(2, 1).0.entries;
-        let row: Row = decode(&encode(&entries)).unwrap();
-        assert_eq!((row.entries, row.evaluations.get_all()), (entries, &[][..]));
-    }
-
-    #[test]
-    fn row_fixtures_are_unchanged() {
-        splitpass_fixtures::check_encoding::<Row>("version-6/row-attempts");
-        splitpass_fixtures::check_encoding::<Vec<Entry>>("version-1/row-attempts");
-        splitpass_fixtures::check_encoding::<Vec<Entry>>("version-2/row-attempts");
-        splitpass_fixtures::check_encoding::<Vec<Entry>>("version-5/row-attempts");
-        splitpass_fixtures::check_encoding::<Vec<EntryKey>>("version-1/row-confirmations");
     }
 }

@@ -24,7 +24,7 @@ pub(super) struct UnprovedEvaluation {
 }
 
 /// The unexpired evaluations of one account. Since format version 6.
-#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Evaluations(Vec<UnprovedEvaluation>);
 
 impl From<Digest> for CredentialId {

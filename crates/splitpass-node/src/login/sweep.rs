@@ -42,11 +42,12 @@ async fn run_pass(node: &Node, is_first_pass: bool) -> Result<(), StoreError> {
     gauges.start_recount();
     let mut first_key = vec![0];
     loop {
+        node.store.expire_attempts(node.get_aging_time(), limits.attempt_lifetime);
         let page = transfer::scan_logs(node, &first_key, &[0xff; 32], PAGE_LENGTH)?;
         gauges.recount_page(&page, &limits);
         let mut expired_count = 0;
         for (account, log) in &page {
-            if log.is_empty() {
+            if log.is_empty() && !node.store.is_expired_in_bulk(&account.0) {
                 expired_count += 1;
                 delete_if_expired(node, account)?;
                 pacer.add_cost(ROW_COST).await;

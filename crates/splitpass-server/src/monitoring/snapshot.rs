@@ -90,7 +90,7 @@ pub(super) fn register_snapshot(server: &Server, registry: &mut Registry) {
         ("database_corrupt", "Whether a page of the LMDB file is corrupt", store.has_corrupt_page.into()),
         ("log_queue_depth", "Write batches that await a group commit", store.written_position.saturating_sub(store.durable_position)),
         ("storage_memory_bytes", "Memory of writes that await a checkpoint", store.memory_bytes),
-        ("database_bytes", "The size of the LMDB file", store.database_bytes),
+        ("database_bytes", "The size of the LMDB file and of the runs of attempts", store.database_bytes),
     ] {
         registry.register(name, help, ConstGauge::<u64>::new(value));
     }

@@ -8,10 +8,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use splitpass_protocol::store::Table;
-use twox_hash::XxHash3_64;
 
 use super::DatabaseError;
 use super::pages::{NO_PAGE, PageFile, Tree, require};
+use crate::filter::FilterBlock;
+use crate::memtable::get_key_prefix;
 
 /// By table: the bytes that remain for its branches.
 #[derive(Default)]
@@ -61,8 +62,7 @@ pub(super) struct Child<'a> {
 }
 
 /// A Bloom filter of one leaf's keys. With 20 rows, 1% of the absent keys pass.
-#[derive(Clone, Copy, Default)]
-pub(super) struct KeyFilter([u64; 4]);
+pub(super) type KeyFilter = FilterBlock<4>;
 
 impl CacheBudget {
     pub(super) fn add_bytes_per_table(&self, byte_count: usize) {
@@ -255,28 +255,4 @@ impl<'a> Child<'a> {
     pub(super) fn set_filter(self, filter: KeyFilter) {
         self.parent.filters[self.index].get_or_init(|| filter);
     }
-}
-
-impl KeyFilter {
-    pub(super) fn from_keys<'a>(keys: impl Iterator<Item = &'a [u8]>) -> Self {
-        let mut filter = Self::default();
-        for (index, mask) in keys.flat_map(Self::list_bits) {
-            filter.0[index] |= mask;
-        }
-        filter
-    }
-
-    pub(super) fn excludes_key(&self, key: &[u8]) -> bool {
-        Self::list_bits(key).into_iter().any(|(index, mask)| self.0[index] & mask == 0)
-    }
-
-    fn list_bits(key: &[u8]) -> [(usize, u64); 4] {
-        let hash = XxHash3_64::oneshot(key);
-        std::array::from_fn(|index| (index, 1 << ((hash >> (8 * index)) % 64)))
-    }
-}
-
-/// Returns a number that never decreases as `key` increases.
-fn get_key_prefix(key: &[u8]) -> u64 {
-    u64::from_be_bytes(std::array::from_fn(|index| key.get(index).copied().unwrap_or(0)))
 }

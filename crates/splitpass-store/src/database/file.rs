@@ -9,8 +9,12 @@ use splitpass_protocol::store::{DamagedRange, Row, Table};
 
 use super::digests::DigestFile;
 use super::pages::{Node, PageFile};
+use super::rows::recover_row;
 use super::walk::{Item, Walk};
-use super::{DatabaseError, DatabaseState, FILE_NAME, STATE_NAME, decode_state, get_table_name};
+use super::{
+    DatabaseError, DatabaseState, FILE_NAME, RUNS_KEY, STATE_NAME, decode_state, get_table_name,
+};
+use crate::runs::RunId;
 
 type Result<T> = std::result::Result<T, DatabaseError>;
 
@@ -53,6 +57,14 @@ impl DatabaseFile {
     /// Returns `None` for a database whose creation is unfinished.
     pub(crate) fn read_state(&self) -> Result<Option<DatabaseState>> {
         Ok(self.read_unchanged(read_state_table)?.0)
+    }
+
+    /// Returns the list of runs, oldest first.
+    pub(crate) fn read_run_ids(&self) -> Result<Vec<RunId>> {
+        let rows = self.read_unchanged(read_state_rows)?;
+        let mut rows = rows.iter().filter_map(|(key, stored)| recover_row(key, stored));
+        let Some((_, value)) = rows.find(|(key, _)| key == RUNS_KEY) else { return Ok(Vec::new()) };
+        borsh::from_slice(&value).map_err(|error| DatabaseError::Corrupt(error.to_string()))
     }
 
     /// Returns at least the first `limit` rows of `table`, without those that are lost to corruption.

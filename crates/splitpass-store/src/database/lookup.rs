@@ -9,6 +9,7 @@ use super::pages::{Node, PageFile};
 use super::paths::Trees;
 use super::rows::verify_value;
 use super::{Database, DatabaseError};
+use crate::filter::KeyHash;
 
 type Result<T> = std::result::Result<T, DatabaseError>;
 
@@ -82,12 +83,14 @@ impl Lookup<'_> {
     /// Fails if the answer depends on a corrupt page or row.
     fn find_value(&self) -> Result<Option<Vec<u8>>> {
         self.descend(self.root, Bounds::default(), Target::at(self.key), |leaf| {
-            if leaf.get_filter().is_some_and(|filter| filter.excludes_key(self.key)) {
+            if leaf.get_filter().is_some_and(|filter| filter.excludes_key(KeyHash::new(self.key))) {
                 return Ok(None);
             }
             self.visit_nodes(leaf, |nodes| {
                 if leaf.needs_filter(self.root) && self.verify_completeness(leaf, nodes).is_ok() {
-                    leaf.set_filter(KeyFilter::from_keys(nodes.iter().map(|node| node.key)));
+                    let mut filter = KeyFilter::EMPTY;
+                    nodes.iter().for_each(|node| filter.insert_key(KeyHash::new(node.key)));
+                    leaf.set_filter(filter);
                 }
                 self.search_nodes(leaf, nodes)
             })

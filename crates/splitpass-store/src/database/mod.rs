@@ -40,6 +40,7 @@ use self::stale_pages::StalePages;
 use crate::directory::{create_directory, sync_directory};
 use crate::guard::FileIdentity;
 use crate::memtable::Change;
+use crate::runs::RunId;
 
 const FILE_NAME: &str = "data.mdb";
 /// Address space only: the file grows with its contents.
@@ -48,6 +49,8 @@ const MAX_READER_COUNT: u32 = 1024;
 const STATE_NAME: &str = "state";
 /// The key of the damaged ranges in the table [`STATE_NAME`].
 const DAMAGE_KEY: &[u8] = b"damage";
+/// The key of the list of runs in that table.
+const RUNS_KEY: &[u8] = b"runs";
 
 /// LMDB's header of a page, and its header and pointer for each row.
 const PAGE_HEADER_BYTES: usize = 16;
@@ -382,6 +385,15 @@ impl Database {
         })
     }
 
+    /// Durably replaces the list of runs.
+    pub(crate) fn commit_run_ids(&self, ids: &[RunId]) -> Result<(), DatabaseError> {
+        let _writer = self.writer_lock.lock();
+        self.check_file()?;
+        #[cfg(test)]
+        crate::tests::faults::intercept_commit(&self.path)?;
+        self.commit_state_row(RUNS_KEY, &ids)
+    }
+
     /// Fails from the moment that a failed environment is closed until it is open again.
     pub(crate) fn check_open(&self) -> Result<(), DatabaseError> {
         self.environment.read().is_some().then_some(()).ok_or_else(build_reopening_error)
@@ -479,7 +491,7 @@ fn decode_state(rows: &[Row]) -> Result<(Option<DatabaseState>, Vec<DamagedRange
             rows::recover_row(key, stored).filter(|row| row.0 == *key).ok_or_else(build_error)?;
         if key == DAMAGE_KEY {
             ranges = borsh::from_slice(&value).map_err(|_| build_error())?;
-        } else {
+        } else if key != RUNS_KEY {
             state = Some(borsh::from_slice(&value).map_err(|_| build_error())?);
         }
     }

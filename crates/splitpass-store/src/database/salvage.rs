@@ -68,6 +68,7 @@ impl DatabaseFile {
             copy.commit_rows()?;
             ranges.extend(copy.ranges);
         }
+        database.commit_run_ids(&ignore_corruption(self.read_run_ids())?.unwrap_or_default())?;
         ranges.sort();
         ranges.dedup();
         tracing::warn!(damaged_range_count = ranges.len(), "copied the valid rows");

@@ -14,6 +14,7 @@ mod pages;
 mod prefetch;
 mod resources;
 mod revisions;
+mod runs;
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -215,8 +215,14 @@ fn write_cluster(directory: &Path) {
             simulation.get_keys(operator).to_file_text().as_bytes(),
         );
         let parent = if is_backup(operator.get()) { scratch_directory.path() } else { directory };
-        let options = StoreOptions::new(parent.join(operator.to_string()));
-        let rows = copy_rows(&*simulation.get_disk(name));
+        let mut options = StoreOptions::new(parent.join(operator.to_string()));
+        let mut rows = copy_rows(&*simulation.get_disk(name));
+        if operator.get() == 5 {
+            // Under this budget, 256 further rows are a flood, which puts all attempts into a run.
+            options.memory_budget_bytes = 1 << 20;
+            let row = rows.0.iter().find(|row| row.table == Table::Attempts).unwrap().clone();
+            rows.0.extend((0..=255).map(|byte| Mutation { key: vec![byte; 32], ..row.clone() }));
+        }
         DiskStore::initialize(&options, |store| store.write(rows)).unwrap();
         if is_backup(operator.get()) {
             let store = DiskStore::open(&options).unwrap();
