@@ -2,16 +2,21 @@
 //!
 //! Each host keeps a TCP connection to the coordinator, and sends a line of JSON at the end of each
 //! [`Phase`]. When all have, the coordinator replies with its time. A failure ends the run everywhere.
+//!
+//! The coordinator's first line names the run that hosts can join, or is `null` once that has begun.
+//! So a host that sits out one run can already wait for the next.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use itertools::Itertools as _;
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +24,7 @@ use super::get_unix_time_ms;
 
 const MAX_LINE_BYTES: u64 = 1 << 16;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-const CONNECT_INTERVAL: Duration = Duration::from_millis(200);
+const CONNECT_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A part of a run, at whose end every host waits for all others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -70,20 +75,26 @@ struct Coordinator {
 pub(super) fn spawn_coordinator(
     listener: TcpListener,
     hosts: BTreeSet<String>,
-    run_digest: String,
+    (run_name, run_digest): (&str, String),
     timeouts: Timeouts,
 ) -> JoinHandle<()> {
     let (sender, arrivals) = mpsc::channel();
+    let joinable_run = Arc::new(Mutex::new(Some(run_name.to_owned())));
+    let greeting = Arc::clone(&joinable_run);
     std::thread::spawn(move || {
         for stream in listener.incoming().flatten() {
-            let sender = sender.clone();
-            std::thread::spawn(move || forward_arrivals(&stream, &sender));
+            let (sender, greeting) = (sender.clone(), greeting.lock().clone());
+            std::thread::spawn(move || {
+                write_line(&stream, &greeting)?;
+                forward_arrivals(&stream, &sender)
+            });
         }
     });
     let mut coordinator = Coordinator { hosts, run_digest, arrivals, connections: BTreeMap::new() };
     std::thread::spawn(move || {
         for (phase, timeout) in timeouts {
             let result = coordinator.wait_for_hosts(phase, Instant::now() + timeout);
+            joinable_run.lock().take();
             let release: Release =
                 result.map(|()| get_unix_time_ms()).map_err(|error| error.to_string());
             for stream in coordinator.connections.values() {
@@ -148,22 +159,34 @@ impl Coordinator {
 }
 
 impl Barrier {
-    /// Waits until the coordinator at `address` listens.
+    /// Waits until the coordinator at `address` is that of the run `run_name`.
     pub(super) fn connect(
         address: SocketAddr,
         host: &str,
-        run_digest: String,
+        (run_name, run_digest): (&str, String),
         timeouts: Timeouts,
     ) -> Result<Self> {
-        let deadline = Instant::now() + timeouts[&Phase::Join];
-        let stream = loop {
-            match TcpStream::connect_timeout(&address, CONNECT_TIMEOUT) {
-                Err(_) if Instant::now() < deadline => std::thread::sleep(CONNECT_INTERVAL),
-                result => break result,
-            }
+        let read_greeting = || {
+            let stream = TcpStream::connect_timeout(&address, CONNECT_TIMEOUT)?;
+            stream.set_read_timeout(Some(CONNECT_TIMEOUT))?;
+            let mut reader = BufReader::new(stream);
+            anyhow::Ok((read_line::<Option<String>>(&mut reader)?, reader))
         };
-        let stream = stream.with_context(|| format!("cannot reach the first node at {address}"))?;
-        Ok(Self { reader: BufReader::new(stream), timeouts, host: host.to_owned(), run_digest })
+        let mut deadline = Instant::now() + timeouts[&Phase::Join];
+        loop {
+            match read_greeting() {
+                Ok((Some(name), reader)) if name == run_name => {
+                    return Ok(Self { reader, timeouts, host: host.to_owned(), run_digest });
+                }
+                // The timeout begins when the other run has ended.
+                Ok(_) => deadline = Instant::now() + timeouts[&Phase::Join],
+                Err(_) if Instant::now() < deadline => {}
+                Err(error) => {
+                    return Err(error.context(format!("cannot reach the first node at {address}")));
+                }
+            }
+            std::thread::sleep(CONNECT_INTERVAL);
+        }
     }
 
     /// Waits until every host has ended `phase`, and returns the coordinator's Unix time in ms.
@@ -210,9 +233,9 @@ mod tests {
         let address = listener.local_addr().unwrap();
         let timeouts = Timeouts::from([(Phase::Join, join_timeout), (Phase::Start, LONG_TIMEOUT)]);
         let hosts = ["a", "b"].map(str::to_owned).into();
-        spawn_coordinator(listener, hosts, "digest".to_owned(), timeouts.clone());
+        spawn_coordinator(listener, hosts, ("run", "digest".to_owned()), timeouts.clone());
         move |host, digest| {
-            Barrier::connect(address, host, digest.into(), timeouts.clone()).unwrap()
+            Barrier::connect(address, host, ("run", digest.into()), timeouts.clone()).unwrap()
         }
     }
 
@@ -239,6 +262,24 @@ mod tests {
         for result in join_both(&mut connect("a", "digest"), &mut connect("b", "other")) {
             assert!(result.unwrap_err().to_string().starts_with("b failed: its plan"));
         }
+    }
+
+    #[test]
+    fn host_waits_while_the_coordinator_has_another_run() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        let timeouts = Timeouts::from([(Phase::Join, LONG_TIMEOUT)]);
+        let run = || ("next", "digest".to_owned());
+        std::thread::scope(|scope| {
+            let host = scope.spawn(|| {
+                Barrier::connect(address, "a", run(), timeouts.clone())?.wait(Phase::Join)
+            });
+            for greeting in [Some("earlier"), None] {
+                write_line(&listener.accept().unwrap().0, &greeting).unwrap();
+            }
+            spawn_coordinator(listener, ["a".to_owned()].into(), run(), timeouts.clone());
+            host.join().unwrap().unwrap();
+        });
     }
 
     #[test]

@@ -119,13 +119,18 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
         let listener = TcpListener::bind(select_listen_address(address))
             .with_context(|| format!("cannot listen on port {}", plan.barrier_port))?;
         let names = run.hosts.iter().map(|host| host.name.clone()).collect();
-        anyhow::Ok(spawn_coordinator(listener, names, digest.clone(), timeouts.clone()))
+        anyhow::Ok(spawn_coordinator(
+            listener,
+            names,
+            (&run.name, digest.clone()),
+            timeouts.clone(),
+        ))
     });
     let coordinator = coordinator.transpose()?;
 
     let state_directory = arguments.state.join(&name);
     let mut participant = Participant {
-        barrier: Barrier::connect(address, &name, digest, timeouts)?,
+        barrier: Barrier::connect(address, &name, (&run.name, digest), timeouts)?,
         record: HostRecord::new(run, host.clone()),
         cluster_directory: get_cluster_directory(&state_directory),
         state_directory,
