@@ -9,7 +9,6 @@ use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use splitpass_crypto::ClientSignature;
 use splitpass_protocol::cluster::{Cluster, KeyPolicy};
-use splitpass_protocol::message::Refusal;
 use splitpass_protocol::statement::{Confirmation, OperatorSignature};
 use splitpass_protocol::store::StoreError;
 use splitpass_protocol::{AttemptId, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
@@ -58,8 +57,6 @@ struct PeerQuery {
     signatures: Vec<OperatorSignature>,
     /// For a residual evaluation: the credential that the attempt has proved to each of these peers.
     credentials: Vec<(OperatorIndex, CredentialId)>,
-    /// The peers whose release does not name credentials. They count as agreeing with the others.
-    outdated_peer_count: usize,
     client_signatures: Vec<ClientSignature>,
     answer_count: usize,
 }
@@ -170,7 +167,6 @@ fn begin_query(node: &Node, limits: &Limits, check: Check) -> Option<PeerQuery> 
         is_final,
         is_residual: entry.is_none(),
         credentials: Vec::new(),
-        outdated_peer_count: 0,
         signatures: Vec::new(),
         client_signatures: Vec::new(),
         answer_count: 0,
@@ -193,17 +189,10 @@ async fn ask_peers(node: Arc<Node>, mut queries: Vec<PeerQuery>) -> Vec<PeerQuer
         }
     }
     for (operator, indices, result) in credentials {
-        match result {
-            Ok(PeerResponse::ProvedCredentials(credentials)) => {
-                for (index, credential) in indices.into_iter().zip(credentials) {
-                    queries[index].answer_count += 1;
-                    queries[index].credentials.extend(credential.map(|it| (operator, it)));
-                }
-            }
-            Err(PeerError::Refused(Refusal::InvalidRequest(_))) => {
-                indices.into_iter().for_each(|index| queries[index].outdated_peer_count += 1);
-            }
-            _ => {}
+        let Ok(PeerResponse::ProvedCredentials(credentials)) = result else { continue };
+        for (index, credential) in indices.into_iter().zip(credentials) {
+            queries[index].answer_count += 1;
+            queries[index].credentials.extend(credential.map(|it| (operator, it)));
         }
     }
     let is_asked = |query: &PeerQuery, operator| match query.is_residual {
@@ -295,9 +284,8 @@ fn finish_residual_query(node: &Node, query: &PeerQuery) {
     if is_removed {
         return;
     }
-    let silent_count = OPERATOR_COUNT - 1 - query.answer_count - query.outdated_peer_count;
-    let witness_count = query.credentials.len() + query.outdated_peer_count;
-    if silent_count > 0 && witness_count + silent_count >= THRESHOLD {
+    let silent_count = OPERATOR_COUNT - 1 - query.answer_count;
+    if silent_count > 0 && query.credentials.len() + silent_count >= THRESHOLD {
         reschedule(node, confirmation, UNREACHABLE_DELAY);
     } else if !query.is_final {
         reschedule(node, confirmation, (3 * delay).min(MAX_DELAY));
@@ -309,7 +297,7 @@ fn remove_evaluations(node: &Node, query: &PeerQuery) -> Result<bool, StoreError
     let Confirmation { account, attempt, .. } = &query.check.confirmation;
     let _guard = node.lock_account(account);
     let mut log = AttemptLog::load(node, account)?;
-    // A start since the query's beginning may be a guess that the outdated peers know nothing of.
+    // A start since the query's beginning may be a guess that the peers' answers do not cover.
     let is_removed = log.find_entry(attempt).is_none()
         && (log.get_evaluations_mut())
             .remove_where(|it| it.attempt == *attempt && query.has_quorum(it.credential));
@@ -326,8 +314,7 @@ fn reschedule(node: &Node, confirmation: Confirmation, delay: Duration) {
 
 impl PeerQuery {
     fn has_quorum(&self, credential: CredentialId) -> bool {
-        let witness_count = self.credentials.iter().filter(|it| it.1 == credential).count();
-        witness_count + self.outdated_peer_count >= THRESHOLD
+        self.credentials.iter().filter(|it| it.1 == credential).count() >= THRESHOLD
     }
 
     /// A peer counts only for itself, so the signers are distinct.

@@ -7,15 +7,14 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use splitpass_protocol::cluster::NodeAddress;
-use splitpass_protocol::message::Refusal;
 use splitpass_protocol::{OperatorIndex, Timestamp};
 
 use super::heartbeat::HEARTBEAT_TIMEOUT;
 use super::{PeerRequest, PeerResponse, call};
-use crate::{Node, PeerError};
+use crate::Node;
 
 /// Returns the longest time that has passed for two of `peers` since their time was `start_time`, or
-/// `None` if fewer answer. A peer of an earlier release sets no limit.
+/// `None` if fewer answer.
 pub(super) async fn measure_downtime(
     node: &Node,
     start_time: Timestamp,
@@ -25,7 +24,6 @@ pub(super) async fn measure_downtime(
         let request = PeerRequest::GetElapsedTime(start_time);
         match call(node, *operator, address, request, HEARTBEAT_TIMEOUT).await {
             Ok(PeerResponse::ElapsedTime { elapsed_ms }) => Some(Duration::from_millis(elapsed_ms)),
-            Err(PeerError::Refused(Refusal::InvalidRequest(_))) => Some(Duration::MAX),
             _ => None,
         }
     };

@@ -53,8 +53,7 @@ pub(super) async fn publish_own_updates(
             return Ok(may_exchange);
         }
     }
-    // Nodes of earlier releases refuse the offer.
-    Ok(true)
+    Ok(false)
 }
 
 /// Fails if the update that lists this node has lost against another one.

@@ -21,9 +21,9 @@ pub enum PeerRequest {
     GetCluster,
     /// As [`Self::ExchangeCluster`], but a fork of the sender's own chain changes nothing.
     OfferCluster(Box<ClusterDocument>),
-    /// Answered by [`PeerResponse::SteadyClock`]. Earlier releases refuse it as invalid.
+    /// Answered by [`PeerResponse::SteadyClock`].
     GetSteadyClock,
-    /// Answered by [`PeerResponse::ElapsedTime`]. Releases before format version 6 refuse it as invalid.
+    /// Answered by [`PeerResponse::ElapsedTime`].
     GetElapsedTime(Timestamp),
 }
 

@@ -106,10 +106,8 @@ fn known_issue_nodes_of_two_directories_that_reach_different_peers_fork_no_chain
     assert!(!is_forked, "two new nodes have forked their operator's chain");
 }
 
-/// Such peers refuse the request with which a new node offers its update.
 #[test]
-#[should_panic(expected = "two new nodes have forked their operator's chain")]
-fn known_issue_nodes_of_two_directories_fork_no_chain_beside_peers_of_an_earlier_release() {
+fn nodes_of_two_directories_fork_no_chain_beside_peers_that_refuse_their_offers() {
     let simulation = Simulation::new(2);
     simulation.network.set_interceptor(|network, call| match decode_peer_call(&call) {
         Some((_, PeerRequest::Ownership(ownership::PeerRequest::OfferCluster(_)))) => {

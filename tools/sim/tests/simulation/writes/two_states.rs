@@ -129,8 +129,8 @@ fn report_lists_the_evaluations_that_count_at_the_current_credential() {
 }
 
 /// Returns how many of 2L guesses [`TARGETS`] evaluate, while operator 1 claims that each proved their
-/// credential and `outdated_peers` refuse that question as release 0.3.0 does.
-fn count_guesses_beside_outdated_peers(outdated_peers: &'static [u8]) -> usize {
+/// credential and `refusing_peers` refuse that question.
+fn count_guesses_beside_refusing_peers(refusing_peers: &'static [u8]) -> usize {
     let fixture = fork_account(10);
     let live = fixture.read_record(2).state.live.expect("the account is registered");
     let digest = live.credential.header.compute_digest();
@@ -139,7 +139,7 @@ fn count_guesses_beside_outdated_peers(outdated_peers: &'static [u8]) -> usize {
         let response = match decode_peer_call(&call) {
             Some((_, PeerRequest::Repair(_))) => return futures::future::pending().boxed(),
             Some((_, PeerRequest::Login(login::PeerRequest::GetProvedCredentials(attempts))))
-                if receiver == 1 || outdated_peers.contains(&receiver) =>
+                if receiver == 1 || refusing_peers.contains(&receiver) =>
             {
                 let credentials = vec![Some(digest.into()); attempts.len()];
                 match receiver {
@@ -155,15 +155,9 @@ fn count_guesses_beside_outdated_peers(outdated_peers: &'static [u8]) -> usize {
 }
 
 #[test]
-fn liar_beside_one_peer_of_an_earlier_release_frees_no_guess() {
-    assert_eq!(count_guesses_beside_outdated_peers(&[4]), LIMIT);
-}
-
-#[test]
-#[should_panic(expected = "a liar and two outdated peers free guesses")]
-fn known_issue_liar_beside_two_peers_of_an_earlier_release_frees_no_guess() {
-    let guess_count = count_guesses_beside_outdated_peers(&[4, 5]);
-    assert!(guess_count <= LIMIT, "a liar and two outdated peers free guesses: {guess_count}");
+fn liar_beside_peers_that_refuse_frees_no_guess() {
+    assert_eq!(count_guesses_beside_refusing_peers(&[4]), LIMIT);
+    assert_eq!(count_guesses_beside_refusing_peers(&[4, 5]), LIMIT);
 }
 
 /// Installs `copied`, guesses, installs a credential with the guessed password and logs in. Returns how
@@ -213,28 +207,20 @@ fn known_issue_guesses_at_a_credential_that_is_installed_again_outlast_rebuilds(
 }
 
 #[test]
-fn logins_that_only_a_token_confirms_use_up_no_limit_beside_current_and_earlier_releases() {
-    for outdated_peers in [&[][..], &[1], &SIGNERS] {
-        let fixture = create_fixture(6);
-        fixture.network.set_interceptor(move |network, call| match decode_peer_call(&call) {
-            Some((_, PeerRequest::Login(login::PeerRequest::GetProvedCredentials(_))))
-                if outdated_peers.contains(&call.destination.operator.get()) =>
-            {
-                let refusal = Refusal::InvalidRequest("unknown variant".to_owned());
-                ready(Ok(encode(&Err::<(), _>(refusal)))).boxed()
-            }
-            // Clients of earlier releases send no signature.
-            Some((_, PeerRequest::Login(login::PeerRequest::GetClientSignatures(_)))) => {
-                ready(Ok(encode(&Err::<(), _>(Refusal::Overloaded)))).boxed()
-            }
-            _ => network.transmit(call),
-        });
-        for _ in 0..3 * LIMIT {
-            let mut login = prepare_login(&fixture, OLD_PASSWORD);
-            assert!(is_evaluated(&fixture, &mut login), "{outdated_peers:?}");
-            send_token(&fixture, &complete_login(&fixture, &mut login));
-            fixture.advance_time(SECOND / 5);
+fn logins_that_only_a_token_confirms_use_up_no_limit() {
+    let fixture = create_fixture(6);
+    fixture.network.set_interceptor(move |network, call| match decode_peer_call(&call) {
+        // Clients of earlier releases send no signature.
+        Some((_, PeerRequest::Login(login::PeerRequest::GetClientSignatures(_)))) => {
+            ready(Ok(encode(&Err::<(), _>(Refusal::Overloaded)))).boxed()
         }
+        _ => network.transmit(call),
+    });
+    for _ in 0..3 * LIMIT {
+        let mut login = prepare_login(&fixture, OLD_PASSWORD);
+        assert!(is_evaluated(&fixture, &mut login));
+        send_token(&fixture, &complete_login(&fixture, &mut login));
+        fixture.advance_time(SECOND / 5);
     }
 }
 

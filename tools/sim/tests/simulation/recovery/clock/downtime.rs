@@ -40,13 +40,13 @@ fn step_at_running_peers_is_no_downtime() {
     }
 }
 
-/// Returns whether operator 1 still throttles after a step during its downtime, while `outdated_peers`
-/// refuse `GetElapsedTime` as release 0.3.0 does.
-fn is_throttling_beside_outdated_peers(outdated_peers: &'static [u8]) -> bool {
+/// Returns whether operator 1 still throttles after a step during its downtime, while `refusing_peers`
+/// refuse `GetElapsedTime` as invalid.
+fn is_throttling_beside_refusing_peers(refusing_peers: &'static [u8]) -> bool {
     let simulation = &start_with_account(14);
     simulation.network.set_interceptor(|network, call| match decode_peer_call(&call) {
         Some((_, PeerRequest::Ownership(ownership::PeerRequest::GetElapsedTime(_))))
-            if outdated_peers.contains(&call.destination.operator.get()) =>
+            if refusing_peers.contains(&call.destination.operator.get()) =>
         {
             let refusal = Refusal::InvalidRequest("unknown variant".to_owned());
             ready(Ok(encode(&Err::<(), _>(refusal)))).boxed()
@@ -65,15 +65,9 @@ fn is_throttling_beside_outdated_peers(outdated_peers: &'static [u8]) -> bool {
 }
 
 #[test]
-fn step_beside_one_peer_of_an_earlier_release_is_no_downtime() {
-    assert!(is_throttling_beside_outdated_peers(&[2]));
-}
-
-#[test]
-#[should_panic(expected = "two outdated peers confirm a step as downtime")]
-fn known_issue_step_beside_two_peers_of_an_earlier_release_is_no_downtime() {
-    let is_throttling = is_throttling_beside_outdated_peers(&[2, 3]);
-    assert!(is_throttling, "two outdated peers confirm a step as downtime");
+fn step_beside_peers_that_refuse_the_question_is_no_downtime() {
+    assert!(is_throttling_beside_refusing_peers(&[2]));
+    assert!(is_throttling_beside_refusing_peers(&[2, 3]));
 }
 
 #[test]
