@@ -67,6 +67,15 @@ pub trait Environment: Send + Sync + 'static {
     }
 }
 
+/// The two clocks.
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    /// The time since an arbitrary start.
+    pub monotonic_time: Duration,
+    /// The time on which the operators agree.
+    pub wall_time: Timestamp,
+}
+
 /// A request was not answered. It may still have been processed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]

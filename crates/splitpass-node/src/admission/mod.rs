@@ -23,7 +23,7 @@ use splitpass_protocol::message::{Refusal, Request};
 use splitpass_protocol::transport::{
     Cookie, Hint, PriorityKey, PriorityUse, RequestBody, RequestPacket,
 };
-use splitpass_protocol::{NodeId, OPERATOR_COUNT, OperatorIndex, THRESHOLD, Timestamp};
+use splitpass_protocol::{NodeId, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 use subtle::ConstantTimeEq;
 
 pub use self::config::{RateLimitConfig, require_nonzero};
@@ -33,6 +33,7 @@ pub use self::rate_table::RateTable;
 use self::rate_table::RecentHashes;
 use self::source_limits::SourceLimits;
 pub use self::source_limits::{ConnectionLimiter, SourcePermit, contains_address};
+pub use crate::environment::Now;
 
 /// How long the rank of a shedding tag or an address holds.
 const RANK_PERIOD_MS: u64 = 2000;
@@ -90,15 +91,6 @@ pub struct Admission<T> {
     limits: Option<SourceLimits>,
     queue: Mutex<Queue<(Origin, T)>>,
     priority_packet_count: AtomicU64,
-}
-
-/// The two clocks.
-#[derive(Clone, Copy, Debug)]
-pub struct Now {
-    /// The time since an arbitrary start.
-    pub monotonic_time: Duration,
-    /// The time on which the operators agree.
-    pub wall_time: Timestamp,
 }
 
 /// Where a packet came from.

@@ -13,6 +13,7 @@ use splitpass_protocol::{AccountId, AttemptId, Timestamp};
 
 use super::attempts::{Access, AttemptLog, Class, Entry, EntryKey, Limits, Usage};
 use crate::Node;
+use crate::environment::Now;
 use crate::expiring_map::SHARD_COUNT;
 use crate::pacer::{Pacer, TABLE_COST};
 
@@ -20,6 +21,9 @@ use crate::pacer::{Pacer, TABLE_COST};
 const RESERVATION_LIFETIME: Duration = Duration::from_secs(3);
 /// For this long after its answer, an entry's handshake is expected to finish and free its capacity.
 const RECENT_HANDSHAKE_AGE: Duration = Duration::from_secs(3);
+/// A waiting start is overdue once its timestamp is more than this many whole seconds behind the time.
+/// See `journal/busy-accounts.md`.
+const MAX_WAITER_AGE_S: u64 = 2;
 /// The most starts that wait for capacity in one account.
 const MAX_WAITER_COUNT: usize = 256;
 /// The most accounts in one shard with a reservation that outlasts its request. Beyond it a start is
@@ -96,7 +100,7 @@ pub(super) fn release_locked(
     if let Some(queue) = shard.get_mut(account) {
         queue.reservations.retain(|reservation| reservation.attempt != *attempt);
         if !queue.waiters.is_empty() {
-            queue.serve_waiters(log, limits, node.environment.get_monotonic_time());
+            queue.serve_waiters(log, limits, node.get_now());
         }
         if queue.is_empty() {
             shard.remove(account);
@@ -194,7 +198,7 @@ impl Queue {
         request: &AdmissionRequest,
         log: &AttemptLog,
         limits: &Limits,
-        now: Duration,
+        now: Now,
     ) -> Option<Admission> {
         self.serve_waiters(log, limits, now);
         let AdmissionRequest { key, is_claim, .. } = *request;
@@ -244,13 +248,20 @@ impl Queue {
         })
     }
 
-    fn serve_waiters(&mut self, log: &AttemptLog, limits: &Limits, now: Duration) {
-        self.remove_expired(now);
+    /// Serves the oldest start first, but overdue ones last: in a lasting overload their clients would
+    /// time out with the capacity. Ages are whole seconds, so that the operators rarely disagree.
+    fn serve_waiters(&mut self, log: &AttemptLog, limits: &Limits, now: Now) {
+        self.remove_expired(now.monotonic_time);
+        let count_overdue_seconds = |Waiter { rank: (timestamp, _), .. }: &Waiter| {
+            (now.wall_time.0 / 1000).saturating_sub(timestamp.0 / 1000 + MAX_WAITER_AGE_S)
+        };
         while !self.waiters.is_empty() {
             let entries = log.list_counted(None, limits);
-            let next = self.waiters.iter().enumerate().find_map(|(index, waiter)| {
-                Some((index, self.select_class(waiter.access, &entries, limits)?))
-            });
+            let next = (self.waiters.iter().enumerate())
+                .filter_map(|(index, it)| {
+                    Some((index, self.select_class(it.access, &entries, limits)?))
+                })
+                .min_by_key(|(index, _)| count_overdue_seconds(&self.waiters[*index]));
             let Some((index, class)) = next else { return };
             let Waiter { rank: (_, attempt), access, sender } = self.waiters.remove(index);
             if sender.send(()).is_ok() && self.find_reservation(&attempt).is_none() {
@@ -266,8 +277,9 @@ impl Queue {
         select_class(access, &usage, limits)
     }
 
-    fn reserve(&mut self, attempt: AttemptId, access: Access, now: Duration) {
-        self.reservations.push(Reservation { attempt, access, expiry: now + RESERVATION_LIFETIME });
+    fn reserve(&mut self, attempt: AttemptId, access: Access, now: Now) {
+        let expiry = now.monotonic_time + RESERVATION_LIFETIME;
+        self.reservations.push(Reservation { attempt, access, expiry });
     }
 
     fn find_reservation(&self, attempt: &AttemptId) -> Option<&Reservation> {
@@ -304,7 +316,8 @@ mod tests {
     }
 
     fn admit(queue: &mut Queue, request: AdmissionRequest, log: &AttemptLog) -> Option<Admission> {
-        queue.admit(&request, log, &Limits::new(&Settings::default()), Duration::ZERO)
+        let now = Now { monotonic_time: Duration::ZERO, wall_time: Timestamp(0) };
+        queue.admit(&request, log, &Limits::new(&Settings::default()), now)
     }
 
     #[test]

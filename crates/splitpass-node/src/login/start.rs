@@ -391,7 +391,7 @@ impl Start {
         if admission_request.access.class != Class::Open && log.resolve_proofs(limits) {
             log.store(node, account)?;
         }
-        let now = node.environment.get_monotonic_time();
+        let now = node.get_now();
         let decision = node.login.admission.update_queue(account, |queue, is_full| {
             let admission_request = AdmissionRequest {
                 is_claim: admission_request.is_claim || is_full,

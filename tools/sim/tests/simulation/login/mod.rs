@@ -3,6 +3,7 @@
 mod batches;
 mod binding;
 mod budget;
+mod busy_account;
 mod enumeration;
 mod guess_bound;
 mod handshake;

@@ -1,0 +1,70 @@
+//! One account with more correct logins than its entries can carry.
+
+use std::sync::Arc;
+
+use splitpass_client_core::Platform;
+use splitpass_crypto::{Argon2Profile, OprfOutput};
+use splitpass_sim::NetworkConditions;
+use splitpass_sim::hooks::{HookedPlatform, PlatformHooks, StretchFuture};
+
+use super::*;
+
+const LOAD_DURATION: Duration = Duration::from_secs(24);
+
+/// Makes each Argon2id run take this long.
+struct SlowStretch(Duration);
+
+impl PlatformHooks for SlowStretch {
+    fn stretch(
+        &self,
+        inner: &Arc<dyn Platform>,
+        oprf_output: OprfOutput,
+        profile: Argon2Profile,
+    ) -> StretchFuture {
+        let (delay, result) = (inner.sleep(self.0), inner.stretch(oprf_output, profile));
+        Box::pin(async move {
+            delay.await;
+            result.await
+        })
+    }
+}
+
+/// Offers twice the logins that the open entries carry. Returns the share of that capacity which
+/// logins achieve in the second half of the load, and the entries that stay at each operator.
+fn run_overload(seed: u64, delay_ms: [u64; 2], stretch_ms: u64) -> (f64, [usize; 5]) {
+    let fixture = Fixture::new(seed);
+    let simulation = &fixture.simulation;
+    let [minimum_delay, maximum_delay] = delay_ms.map(Duration::from_millis);
+    let conditions = NetworkConditions { minimum_delay, maximum_delay, ..Default::default() };
+    simulation.network.set_conditions(conditions);
+    let stretch_duration = Duration::from_millis(stretch_ms);
+    let hooks = SlowStretch(stretch_duration);
+    let platform = Arc::new(HookedPlatform { inner: simulation.create_client_driver(), hooks });
+    let config = Simulation::build_client_config(&ALL);
+    let client = Client::new(simulation.get_cluster(), platform, config);
+
+    // A login holds an entry for two round trips and one Argon2id run.
+    let holding_duration = 2 * (minimum_delay + maximum_delay) + stretch_duration;
+    let capacity = OPEN_LIMIT as f64 * LOAD_DURATION.div_duration_f64(holding_duration);
+    let start_time = fixture.get_time();
+    let run_login = async |_| {
+        simulation.sleep(simulation.scheduler.sample_duration(Duration::ZERO, LOAD_DURATION)).await;
+        let result =
+            client.login(USERNAME, PASSWORD, &Default::default(), Default::default()).await;
+        result.is_ok()
+            && (LOAD_DURATION / 2..LOAD_DURATION).contains(&(fixture.get_time() - start_time))
+    };
+    let results = fixture.block_on(join_all((0..2 * capacity as usize).map(run_login)));
+    let success_count = results.into_iter().filter(|is_counted| *is_counted).count();
+    fixture.sleep(10 * SECOND);
+    (success_count as f64 / (capacity / 2.0), fixture.count_attempts())
+}
+
+#[test]
+fn account_at_twice_its_capacity_keeps_most_of_its_rate_and_no_entry() {
+    for (seed, delay_ms, stretch_ms) in [(2, [20, 30], 300), (3, [5, 55], 100)] {
+        let (share, entry_counts) = run_overload(seed, delay_ms, stretch_ms);
+        assert!(share >= 0.9, "seed {seed} keeps {share:.2} of the capacity");
+        assert_eq!(entry_counts, [0; 5], "seed {seed}");
+    }
+}
