@@ -24,7 +24,14 @@ spec:
       containers:
         - name: node
           image: registry.example/splitpass
-          args: [serve]
+          # Without a CPU limit, the process sees all of the host's cores.
+          env:
+            - name: REQUESTED_CORES
+              valueFrom:
+                resourceFieldRef: { resource: requests.cpu }
+          args:
+            - serve
+            - --worker-threads=$(REQUESTED_CORES)
           ports:
             - { name: https, containerPort: 7400 }
             - { name: datagrams, containerPort: 7400, protocol: UDP }

@@ -28,8 +28,14 @@ spec:
       containers:
         - name: relay
           image: registry.example/splitpass
+          # Without a CPU limit, the process sees all of the host's cores.
+          env:
+            - name: REQUESTED_CORES
+              valueFrom:
+                resourceFieldRef: { resource: requests.cpu }
           args:
             - relay
+            - --worker-threads=$(REQUESTED_CORES)
             - --cluster=/etc/splitpass/cluster.json
             - --relay-key=/etc/splitpass/relay.key
             - --certificate=/etc/tls/tls.crt

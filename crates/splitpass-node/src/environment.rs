@@ -7,7 +7,7 @@ use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::{OperatorIndex, Timestamp};
 
-use super::PeerRequestClass;
+use super::{PeerRequestClass, TableScale};
 
 /// The largest encoded request or response between nodes.
 pub const MAX_PEER_MESSAGE_BYTES: usize = 8 << 20;
@@ -32,9 +32,19 @@ pub trait Environment: Send + Sync + 'static {
         Box::pin(ready(()))
     }
 
-    /// Returns how many threads serve clients, which bounds the rate of new logins.
+    /// Returns how many threads serve clients.
     fn get_worker_count(&self) -> usize {
         1
+    }
+
+    /// Returns the CPU time that the process has used. Without it, refreshes keep their lowest rate.
+    fn get_cpu_time(&self) -> Option<Duration> {
+        None
+    }
+
+    /// Returns how much of their full capacities the tables in memory may have.
+    fn get_table_scale(&self) -> TableScale {
+        TableScale::default()
     }
 
     /// Runs `task` in the background until it completes or the node stops.
@@ -94,12 +104,6 @@ impl From<AuditError> for Refusal {
 }
 
 impl dyn Environment {
-    /// Returns the most channels, and the most handshakes, in memory. The oldest is evicted, so this
-    /// holds about 3 s of the starts that a flooded node serves: a client's time for Argon2id.
-    pub(crate) fn get_max_login_count(&self) -> usize {
-        self.get_worker_count().max(2) << 16
-    }
-
     /// Returns `N` random bytes.
     pub fn generate_bytes<const N: usize>(&self) -> [u8; N] {
         let mut bytes = [0; N];

@@ -11,6 +11,8 @@ use parking_lot::{Mutex, MutexGuard};
 use splitpass_protocol::AccountId;
 use splitpass_protocol::session::LEASE_DURATION;
 
+use crate::TableScale;
+
 const SHARD_COUNT: usize = 64;
 /// With [`SHARD_COUNT`], enough for 76,000 accounts a second, in at most 37 MiB.
 const MAX_PERIOD_ACCOUNT_COUNT: usize = 3584;
@@ -23,6 +25,8 @@ pub(super) struct Leases([Mutex<Shard>; SHARD_COUNT]);
 /// Holds the accounts of two periods. No method iterates over them.
 #[derive(Default)]
 struct Shard {
+    /// The most accounts of one period.
+    capacity: usize,
     current: HashMap<AccountId, AccountLeases>,
     previous: HashMap<AccountId, AccountLeases>,
     period_start: Duration,
@@ -42,16 +46,15 @@ struct AccountLeases {
 }
 
 impl Leases {
-    pub(super) fn new() -> Self {
-        Self(std::array::from_fn(|_| Mutex::default()))
+    pub(super) fn new(scale: TableScale) -> Self {
+        let capacity = scale.scale_capacity(MAX_PERIOD_ACCOUNT_COUNT);
+        Self(std::array::from_fn(|_| Mutex::new(Shard { capacity, ..Default::default() })))
     }
 
     /// Records that the node signs a session for `generation` of `account`.
     pub(super) fn record_session(&self, account: &AccountId, generation: u64, now: Duration) {
         let mut shard = self.lock_shard(account);
-        if now >= shard.period_start + LEASE_DURATION
-            || shard.current.len() >= MAX_PERIOD_ACCOUNT_COUNT
-        {
+        if now >= shard.period_start + LEASE_DURATION || shard.current.len() >= shard.capacity {
             shard.start_period(now);
         }
         let earlier_expiry = shard.get_ended_expiry(account, generation);
@@ -103,7 +106,7 @@ mod tests {
 
     #[test]
     fn only_sessions_of_ended_generations_delay_an_acknowledgement() {
-        let (leases, account) = (Leases::new(), build_account(0));
+        let (leases, account) = (Leases::new(TableScale::default()), build_account(0));
         leases.record_session(&account, 1, 10 * SECOND);
         assert_eq!(leases.get_ended_expiry(&account, 1), Duration::ZERO);
         assert_eq!(leases.get_ended_expiry(&build_account(1), u64::MAX), Duration::ZERO);
@@ -116,7 +119,8 @@ mod tests {
 
     #[test]
     fn full_table_stays_bounded_and_shortens_no_lease() {
-        let (leases, account_count) = (Leases::new(), 5 * MAX_PERIOD_ACCOUNT_COUNT);
+        let (leases, account_count) =
+            (Leases::new(TableScale::default()), 5 * MAX_PERIOD_ACCOUNT_COUNT);
         let get_time = |index| SECOND + Duration::from_micros(index as u64);
         for index in 0..account_count {
             leases.record_session(&build_account(index), 1, get_time(index));
@@ -133,7 +137,7 @@ mod tests {
 
     #[test]
     fn peak_load_delays_no_other_account() {
-        let leases = Leases::new();
+        let leases = Leases::new(TableScale::default());
         let interval = SECOND * SHARD_COUNT as u32 / 30_000;
         for index in 1..20_000 {
             leases.record_session(&build_account(index as usize), 1, index * interval);

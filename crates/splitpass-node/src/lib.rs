@@ -28,6 +28,7 @@ pub mod records;
 pub mod repair;
 pub mod shares;
 mod stored_state;
+mod table_scale;
 pub mod takeover;
 mod tickets;
 mod write_halves;
@@ -47,6 +48,7 @@ pub use self::pacer::yield_to_scheduler;
 pub use self::peer::{PeerError, PeerRequest, PeerRequestClass};
 pub use self::pipeline::{Ingress, Job, Responder};
 pub use self::stored_state::check_stored_state;
+pub use self::table_scale::TableScale;
 
 /// What a node starts from.
 pub struct NodeParameters {
@@ -106,11 +108,12 @@ impl Node {
             tracing::warn!(target: "audit", "the data is another node's, and needs a takeover");
             parameters.store_origin = StoreOrigin::Suspect;
         }
+        let table_scale = parameters.environment.get_table_scale();
         let node = Arc::new(Self {
             ownership: ownership::State::load(&parameters)?,
             takeover: takeover::State::load(&parameters)?,
-            channels: pipeline::Channels::new(parameters.environment.get_max_login_count()),
-            leases: lease::Leases::new(),
+            channels: pipeline::Channels::new(table_scale.get_max_login_count()),
+            leases: lease::Leases::new(table_scale),
             login: login::State::load(&parameters)?,
             paxos: paxos::State::load(&parameters)?,
             records: records::State::load(&parameters)?,

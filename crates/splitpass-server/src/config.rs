@@ -99,6 +99,8 @@ pub struct PublicCertificateConfig {
 pub struct LimitConfig {
     /// Open client connections. The descriptor limit and the memory limit may lower it.
     pub max_connections: NonZeroUsize,
+    /// The most memory for the process. A lower limit of its control group or machine applies too.
+    pub memory_mib: Option<NonZeroU32>,
     /// Time to complete a TLS handshake, and to send one request.
     pub request_timeout_ms: NonZeroU32,
     /// Time that a connection may stay open without a request.
@@ -296,6 +298,7 @@ impl Default for LimitConfig {
     fn default() -> Self {
         Self {
             max_connections: const { NonZeroUsize::new(100_000).expect("not zero") },
+            memory_mib: None,
             request_timeout_ms: require_nonzero::<5_000>(),
             idle_timeout_ms: require_nonzero::<60_000>(),
             target_queueing_delay_ms: require_nonzero::<60>(),

@@ -16,6 +16,7 @@ use tokio::runtime::Handle;
 
 use crate::relay_link::LinkCarrier;
 use crate::server::Server;
+use crate::sockets::count_dropped_datagrams;
 
 /// The workers that one receiver supplies.
 pub(crate) const WORKERS_PER_RECEIVER: usize = 8;
@@ -26,6 +27,7 @@ pub(crate) const SOCKETS_PER_RECEIVER: usize = 4;
 const COMMIT_LEAD_DIVISOR: u32 = 3;
 /// Holds the datagrams of one source that the kernel has coalesced.
 const RECEIVE_BUFFER_BYTES: usize = (1 << 16) + 64;
+const DROP_COUNT_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a receiver waits for a datagram while the queue is empty, and while it is not.
 const IDLE_TIMEOUT: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
 const BUSY_TIMEOUT: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
@@ -99,7 +101,14 @@ fn receive_datagrams(
     let mut metadata = [RecvMeta::default(); BATCH_SIZE];
     let mut events: Vec<_> =
         sockets.iter().map(|it| PollFd::new(&it.socket, PollFlags::IN)).collect();
+    let (mut drop_count, mut drop_count_time) = (0_u32, Instant::now());
     while !is_stopped.load(Relaxed) {
+        if drop_count_time.elapsed() >= DROP_COUNT_INTERVAL {
+            let counts = sockets.iter().filter_map(|it| count_dropped_datagrams(&it.socket).ok());
+            let new_count = counts.fold(0, u32::wrapping_add);
+            server.metrics.dropped_datagrams.inc_by(new_count.wrapping_sub(drop_count).into());
+            (drop_count, drop_count_time) = (new_count, Instant::now());
+        }
         let timeout =
             if server.admission.count_jobs() == 0 { &IDLE_TIMEOUT } else { &BUSY_TIMEOUT };
         // After an interruption the events are old, and a socket may be empty.

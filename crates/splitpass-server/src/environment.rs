@@ -8,7 +8,8 @@ use futures::future::BoxFuture;
 use rand::Rng;
 use rand::rand_core::UnwrapErr;
 use rand::rngs::SysRng;
-use splitpass_node::{AuditError, Environment, NetworkError, PeerRequestClass};
+use rustix::time::{ClockId, clock_gettime};
+use splitpass_node::{AuditError, Environment, NetworkError, PeerRequestClass, TableScale};
 use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::{OperatorIndex, Timestamp};
 
@@ -24,6 +25,7 @@ pub(crate) struct SystemEnvironment {
     start_time: Instant,
     padding_timer: PaddingTimer,
     worker_count: usize,
+    table_scale: TableScale,
     peers: PeerClient,
     audit_log: Arc<AuditLog>,
 }
@@ -31,6 +33,7 @@ pub(crate) struct SystemEnvironment {
 impl SystemEnvironment {
     pub(crate) fn new(
         worker_count: usize,
+        table_scale: TableScale,
         peers: PeerClient,
         audit_log: Arc<AuditLog>,
     ) -> std::io::Result<Self> {
@@ -39,6 +42,7 @@ impl SystemEnvironment {
             start_time,
             padding_timer: PaddingTimer::start(start_time)?,
             worker_count,
+            table_scale,
             peers,
             audit_log,
         })
@@ -68,6 +72,14 @@ impl Environment for SystemEnvironment {
 
     fn get_worker_count(&self) -> usize {
         self.worker_count
+    }
+
+    fn get_cpu_time(&self) -> Option<Duration> {
+        clock_gettime(ClockId::ProcessCPUTime).try_into().ok()
+    }
+
+    fn get_table_scale(&self) -> TableScale {
+        self.table_scale
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {

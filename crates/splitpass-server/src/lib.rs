@@ -64,7 +64,7 @@ pub mod service {
     pub use crate::shutdown::{InFlightRequest, Shutdown};
     pub use crate::sockets::{
         ConnectionLimit, ConnectionPermit, accept_connection, bind_listener, bind_listeners,
-        reserve_client_descriptors,
+        count_dropped_datagrams, reserve_client_descriptors, set_datagram_buffers,
     };
     pub use crate::tls::load_certified_key;
 }

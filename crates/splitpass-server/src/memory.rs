@@ -1,9 +1,14 @@
 //! The limits that a container or a service manager puts on the node's memory.
 
+use std::fs::read_to_string;
+use std::num::NonZeroU32;
+use std::path::Path;
+
 use rustix::process::{Resource, getrlimit};
+use splitpass_node::TableScale;
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
-use crate::{NodeConfig, ServerError};
+use crate::{LimitConfig, NodeConfig, ServerError};
 
 /// The store maps 1 TiB, however small its file is.
 const MIN_ADDRESS_SPACE_BYTES: u64 = 2 << 40;
@@ -25,26 +30,57 @@ pub(crate) fn check_address_space() -> Result<(), ServerError> {
     }
 }
 
-/// Returns the memory that the process's control group may use, at most that of the machine.
+/// Returns the memory that the process's control group may use without being throttled or killed, at
+/// most that of the machine.
 pub fn read_memory_limit_bytes() -> Option<u64> {
+    let groups = read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let high_bytes = read_high_bytes(Path::new("/sys/fs/cgroup"), &groups);
+    read_max_bytes().into_iter().chain(high_bytes).min()
+}
+
+fn read_max_bytes() -> Option<u64> {
     let (mut system, process_id) = (System::new().ok()?, sysinfo::get_current_pid().ok()?);
     let processes = ProcessesToUpdate::Some(&[process_id]);
     system.refresh_processes_specifics(processes, false, ProcessRefreshKind::nothing());
     Some(system.process(process_id)?.cgroup_limits()?.total_memory)
 }
 
-/// Gives client connections at most half of `limit_bytes`, and unsaved writes at most a quarter.
-pub(crate) fn apply_memory_limit(config: &mut NodeConfig, limit_bytes: u64) {
+/// Returns the lowest `memory.high`, which `sysinfo` ignores, of the version 2 group in `groups` and
+/// of its ancestors.
+fn read_high_bytes(mount_point: &Path, groups: &str) -> Option<u64> {
+    let group = Path::new(groups.lines().find_map(|line| line.strip_prefix("0::/"))?);
+    let read_bytes = |group| {
+        read_to_string(mount_point.join(group).join("memory.high")).ok()?.trim().parse().ok()
+    };
+    group.ancestors().filter_map(read_bytes).min()
+}
+
+/// Lowers `limits.memory_mib` to `system_limit_bytes`. Gives client connections at most a quarter of
+/// it, and unsaved writes at most an eighth.
+pub(crate) fn apply_memory_limit(config: &mut NodeConfig, system_limit_bytes: Option<u64>) {
     let NodeConfig { limits, storage, .. } = config;
+    let convert_to_mib =
+        |bytes: u64| NonZeroU32::new(u32::try_from(bytes >> 20).unwrap_or(u32::MAX));
+    limits.memory_mib =
+        limits.memory_mib.into_iter().chain(system_limit_bytes.and_then(convert_to_mib)).min();
+    let limit_bytes = get_limit_bytes(limits);
     let connection_count =
-        usize::try_from(limit_bytes / 2 / CONNECTION_BYTES).unwrap_or(usize::MAX);
-    let budget_mib = u32::try_from((limit_bytes / 4) >> 20).unwrap_or(u32::MAX);
-    if let (Ok(connection_count), Ok(budget_mib)) =
-        (connection_count.try_into(), budget_mib.try_into())
+        usize::try_from(limit_bytes / 4 / CONNECTION_BYTES).unwrap_or(usize::MAX);
+    if let (Ok(connection_count), Some(budget_mib)) =
+        (connection_count.try_into(), convert_to_mib(limit_bytes / 8))
     {
         limits.max_connections = limits.max_connections.min(connection_count);
         storage.memory_budget_mib = storage.memory_budget_mib.min(budget_mib);
     }
+}
+
+/// Gives the node's tables a quarter of `limits.memory_mib`.
+pub(crate) fn compute_table_scale(limits: &LimitConfig, worker_count: usize) -> TableScale {
+    TableScale::new(get_limit_bytes(limits) / 4, worker_count)
+}
+
+fn get_limit_bytes(limits: &LimitConfig) -> u64 {
+    limits.memory_mib.map_or(u64::MAX, |limit_mib| u64::from(limit_mib.get()) << 20)
 }
 
 #[cfg(test)]
@@ -52,13 +88,36 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_memory_limit_lowers_the_connections_and_the_storage_budget() {
-        for (limit_mib, expected_values) in [(512, (2048, 128)), (64 << 10, (100_000, 512))] {
-            let mut config = toml::from_str(crate::config::tests::MINIMAL_TEXT).unwrap();
-            apply_memory_limit(&mut config, limit_mib << 20);
+    fn the_lower_memory_limit_bounds_connections_storage_and_tables() {
+        for (configured_mib, system_mib, expected_values) in [
+            (0, Some(512), (1024, 64, 11)),
+            (512, Some(64 << 10), (1024, 64, 11)),
+            (1024, Some(512), (1024, 64, 11)),
+            (0, Some(64 << 10), (100_000, 512, 100)),
+            (0, None, (100_000, 512, 100)),
+        ] {
+            let mut config: NodeConfig =
+                toml::from_str(crate::config::tests::MINIMAL_TEXT).unwrap();
+            config.limits.memory_mib = NonZeroU32::new(configured_mib);
+            apply_memory_limit(&mut config, system_mib.map(|it| it << 20));
             let NodeConfig { limits, storage, .. } = config;
-            let values = (limits.max_connections.get(), storage.memory_budget_mib.get());
-            assert_eq!(values, expected_values);
+            let table_percent = compute_table_scale(&limits, 2).scale_capacity(100);
+            let values =
+                (limits.max_connections.get(), storage.memory_budget_mib.get(), table_percent);
+            assert_eq!(values, expected_values, "{configured_mib} and {system_mib:?} MiB");
         }
+    }
+
+    #[test]
+    fn the_lowest_memory_high_of_the_group_and_its_ancestors_applies() {
+        let directory = tempfile::tempdir().unwrap();
+        let read_bytes = |groups| read_high_bytes(directory.path(), groups);
+        for (group, text) in [("", "900\n"), ("a", "300\n"), ("a/b", "max\n"), ("c", "100\n")] {
+            std::fs::create_dir_all(directory.path().join(group)).unwrap();
+            std::fs::write(directory.path().join(group).join("memory.high"), text).unwrap();
+        }
+        assert_eq!(read_bytes("4:memory:/c\n0::/a/b\n"), Some(300));
+        assert_eq!(read_bytes("0::/\n"), Some(900));
+        assert_eq!(read_bytes("4:memory:/c\n"), None);
     }
 }

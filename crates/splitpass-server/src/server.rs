@@ -61,9 +61,7 @@ pub(crate) struct Server {
 /// Blocks, and installs the process's `tracing` subscriber. Must not be called inside a runtime.
 pub fn run(mut config: NodeConfig) -> Result<(), ServerError> {
     memory::check_address_space()?;
-    if let Some(limit_bytes) = memory::read_memory_limit_bytes() {
-        memory::apply_memory_limit(&mut config, limit_bytes);
-    }
+    memory::apply_memory_limit(&mut config, memory::read_memory_limit_bytes());
     let audit_log = AuditLog::open(&config.files.audit_log)?;
     let _log_guard = crate::logging::install_subscriber(&config.log, Some(Arc::clone(&audit_log)))?;
     let worker_count = (config.worker_threads.or(std::thread::available_parallelism().ok()))
@@ -143,8 +141,13 @@ impl Server {
         let tls = TlsContext::new(credentials.identity.clone(), &pinned_cluster);
         let tls = watch::Sender::new(Arc::new(tls));
         let peers = PeerClient::with_executors(tls.subscribe(), executors.clone());
-        let environment =
-            SystemEnvironment::new(worker_count, peers.clone(), Arc::clone(&audit_log));
+        let table_scale = memory::compute_table_scale(&config.limits, worker_count);
+        let environment = SystemEnvironment::new(
+            worker_count,
+            table_scale,
+            peers.clone(),
+            Arc::clone(&audit_log),
+        );
         let node = Node::start(NodeParameters {
             operator: config.operator,
             id: config.node,
@@ -163,7 +166,7 @@ impl Server {
 
         let server = Arc::new(Self {
             client_connections: ConnectionLimit::new(max_connections),
-            new_requests: ConnectionLimit::new(MAX_NEW_REQUEST_COUNT),
+            new_requests: ConnectionLimit::new(table_scale.scale_capacity(MAX_NEW_REQUEST_COUNT)),
             admission: Admission::new(AdmissionParameters {
                 node: (config.operator, config.node),
                 enumeration_key: node.get_keys().get_enumeration_key(),
@@ -172,7 +175,8 @@ impl Server {
                 worker_count,
                 overload_timeout: config.limits.get_target_queueing_delay(),
                 batch_delay: config.limits.get_busy_poll_interval(),
-            }),
+            })
+            .scale_queue(table_scale),
             worker_wakeups: (0..worker_count).map(|_| Notify::new()).collect(),
             shutdown: Shutdown::new(config.limits.get_shutdown_grace_period()),
             relay_links: RelayLinks::new(&config, node.get_cluster().get_id())?,
@@ -210,12 +214,13 @@ impl Server {
             background.spawn(serve_monitoring(Arc::clone(&server), listener, timeout));
         }
 
-        let NodeConfig { operator, node, listen, storage, .. } = &server.config;
+        let NodeConfig { operator, node, listen, limits, storage, .. } = &server.config;
         let origin = server.store.get_origin();
         tracing::info!(target: "audit", version = env!("CARGO_PKG_VERSION"), ?origin, "node started");
         tracing::info!(
             %operator, node = node.0, client_address = %listen.client, peer_address = %listen.peer,
-            worker_count, max_connections, memory_budget_mib = storage.memory_budget_mib, "listening"
+            worker_count, max_connections, memory_mib = limits.memory_mib,
+            memory_budget_mib = storage.memory_budget_mib, "listening"
         );
         Ok((server, receivers))
     }

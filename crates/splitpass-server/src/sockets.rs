@@ -2,11 +2,12 @@
 
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::sync::Arc;
+use std::os::fd::AsFd;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, SockRef, Socket, Type};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
@@ -95,8 +96,7 @@ pub(crate) fn bind_datagram_sockets(
     let bind_one = |_| {
         let socket = open_socket(address, Type::DGRAM)?;
         socket.set_reuse_port(true)?;
-        socket.set_recv_buffer_size(DATAGRAM_BUFFER_BYTES)?;
-        socket.set_send_buffer_size(DATAGRAM_BUFFER_BYTES)?;
+        set_datagram_buffers(&socket, DATAGRAM_BUFFER_BYTES)?;
         socket.bind(&address.into())?;
         Ok(socket.into())
     };
@@ -104,16 +104,59 @@ pub(crate) fn bind_datagram_sockets(
     sockets.map_err(|reason| ServerError::Listen { address, reason })
 }
 
+/// Asks for buffers of `byte_count` each, and warns once per process if the kernel grants less.
+pub fn set_datagram_buffers(socket: &impl AsFd, byte_count: usize) -> io::Result<()> {
+    static WARNING: Once = Once::new();
+    let socket = SockRef::from(socket);
+    socket.set_recv_buffer_size(byte_count)?;
+    socket.set_send_buffer_size(byte_count)?;
+    // Linux reports twice what it has granted.
+    let divisor = if cfg!(target_os = "linux") { 2 } else { 1 };
+    let granted_bytes = socket.recv_buffer_size()?.min(socket.send_buffer_size()?) / divisor;
+    if granted_bytes < byte_count {
+        WARNING.call_once(|| {
+            tracing::warn!(
+                "a UDP buffer has {granted_bytes} bytes, so a short stall drops datagrams; set \
+                 net.core.rmem_max and net.core.wmem_max to {byte_count} on the host"
+            );
+        });
+    }
+    Ok(())
+}
+
+/// Returns how many datagrams the kernel has dropped for `socket`. The count wraps around.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "socket2 and rustix lack SO_MEMINFO")]
+pub fn count_dropped_datagrams(socket: &impl AsFd) -> io::Result<u32> {
+    use std::os::fd::AsRawFd;
+    const DROPS_INDEX: usize = libc::SK_MEMINFO_DROPS as usize;
+    let mut values = [0_u32; DROPS_INDEX + 1];
+    let (descriptor, mut length) =
+        (socket.as_fd().as_raw_fd(), size_of_val(&values) as libc::socklen_t);
+    // SAFETY: the descriptor is open, and `values` has `length` bytes that outlive the call.
+    let result = unsafe {
+        let values = values.as_mut_ptr().cast();
+        libc::getsockopt(descriptor, libc::SOL_SOCKET, libc::SO_MEMINFO, values, &raw mut length)
+    };
+    if result == 0 { Ok(values[DROPS_INDEX]) } else { Err(io::Error::last_os_error()) }
+}
+
+/// Only Linux reports that.
+#[cfg(not(target_os = "linux"))]
+pub fn count_dropped_datagrams(_socket: &impl AsFd) -> io::Result<u32> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
 /// Returns whether the peer has closed `socket`, even if its data is still unread.
 #[cfg(target_os = "linux")]
-pub(crate) fn is_closed_by_peer(socket: impl std::os::fd::AsFd) -> bool {
+pub(crate) fn is_closed_by_peer(socket: impl AsFd) -> bool {
     use rustix::event::{PollFd, PollFlags, Timespec, poll};
     poll(&mut [PollFd::new(&socket, PollFlags::RDHUP)], Some(&Timespec::default())) == Ok(1)
 }
 
 /// Only Linux reports that.
 #[cfg(not(target_os = "linux"))]
-pub(crate) fn is_closed_by_peer(_socket: impl std::os::fd::AsFd) -> bool {
+pub(crate) fn is_closed_by_peer(_socket: impl AsFd) -> bool {
     false
 }
 
@@ -139,7 +182,7 @@ pub fn bind_listeners(
             socket.set_reuse_port(true)?;
             let listener = listen(socket, address, backlog)?;
             // Acknowledgements then travel with replies. `listen` resets this option.
-            socket2::SockRef::from(&listener).set_tcp_quickack(false)?;
+            SockRef::from(&listener).set_tcp_quickack(false)?;
             defer_accepts(&listener)?;
             Ok(listener)
         };
@@ -258,6 +301,19 @@ mod tests {
             std::thread::sleep(std::time::Duration::from_millis(1));
             is_closed_by_peer(&socket)
         }));
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn counts_the_datagrams_that_overflow_a_buffer() {
+        let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        socket.connect(socket.local_addr().unwrap()).unwrap();
+        socket.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+        SockRef::from(&socket).set_recv_buffer_size(8192).unwrap();
+        (0..100).for_each(|_| assert_eq!(socket.send(&[0; 1000]).unwrap(), 1000));
+        let received_count = std::iter::from_fn(|| socket.recv(&mut [0]).ok()).count() as u32;
+        assert!(received_count < 100);
+        assert_eq!(count_dropped_datagrams(&socket).unwrap(), 100 - received_count);
     }
 
     #[test]

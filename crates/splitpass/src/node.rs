@@ -1,5 +1,6 @@
 //! `splitpass serve` and `splitpass node`: commands that run on a node's own machine.
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -12,6 +13,9 @@ use splitpass_setup::files::read_cluster;
 pub struct ServeArguments {
     #[command(flatten)]
     config: ConfigFile,
+    /// Threads that serve clients, unless node.toml sets worker_threads [default: one per core]
+    #[arg(long, value_name = "N")]
+    worker_threads: Option<NonZeroUsize>,
     /// Shut down when standard input ends, so that a child process never outlives its parent
     #[arg(long, hide = true)]
     stop_at_end_of_input: bool,
@@ -55,7 +59,8 @@ pub struct ConfigFile {
 /// Serves until SIGTERM or SIGINT.
 pub fn serve(arguments: ServeArguments) -> Result<()> {
     splitpass_allocator::disable_huge_pages();
-    let config = arguments.config.load()?;
+    let mut config = arguments.config.load()?;
+    config.worker_threads = config.worker_threads.or(arguments.worker_threads);
     if arguments.stop_at_end_of_input {
         splitpass_setup::terminate_at_end_of_input();
     }

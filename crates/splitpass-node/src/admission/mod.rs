@@ -33,6 +33,7 @@ pub use self::rate_table::RateTable;
 use self::rate_table::RecentHashes;
 use self::source_limits::SourceLimits;
 pub use self::source_limits::{ConnectionLimiter, SourcePermit, contains_address};
+use crate::TableScale;
 pub use crate::environment::Now;
 
 /// How long the rank of a shedding tag or an address holds.
@@ -187,6 +188,14 @@ impl<T> Admission<T> {
             )),
             priority_packet_count: AtomicU64::new(0),
         }
+    }
+
+    /// Shortens the queue, so that it sheds a backlog earlier.
+    #[must_use]
+    pub fn scale_queue(mut self, scale: TableScale) -> Self {
+        let queue = self.queue.get_mut();
+        queue.max_lane_length = scale.scale_capacity(queue.max_lane_length);
+        self
     }
 
     /// Returns the rank with which to [enqueue](Self::enqueue) `packet`, or why it is refused.

@@ -111,6 +111,7 @@ pub(super) struct Queue<T> {
     continuations: Lane<T>,
     packets: Lane<T>,
     connections: Lane<T>,
+    pub(super) max_lane_length: usize,
     is_worker_awake: Vec<bool>,
     /// When a worker was last woken.
     wake_time: Duration,
@@ -148,6 +149,7 @@ impl<T> Queue<T> {
             continuations: build_lane(),
             packets: build_lane(),
             connections: build_lane(),
+            max_lane_length: MAX_LENGTH_PER_WORKER * worker_count,
             is_worker_awake: vec![false; worker_count],
             wake_time: Duration::ZERO,
             overload_timeout,
@@ -192,7 +194,7 @@ impl<T> Queue<T> {
         };
         lane.jobs.insert(key, (now, rank, job));
         lane.arrivals.push_back(key);
-        if lane.jobs.len() <= MAX_LENGTH_PER_WORKER * self.is_worker_awake.len() {
+        if lane.jobs.len() <= self.max_lane_length {
             return None;
         }
         if lane.arrivals.len() > 2 * lane.jobs.len() {

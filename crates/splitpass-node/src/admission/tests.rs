@@ -5,6 +5,7 @@ use std::ops::Range;
 use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
 use splitpass_fixtures::generate_value;
+use splitpass_protocol::Timestamp;
 use splitpass_protocol::transport::SealedRequest;
 use splitpass_protocol::{AccountId, AttemptId};
 

@@ -12,10 +12,10 @@ use splitpass_protocol::message::{Refusal, Response};
 use splitpass_protocol::{AccountId, AttemptId, Timestamp};
 
 use super::attempts::{Access, AttemptLog, Class, Entry, EntryKey, Limits, Usage};
-use crate::Node;
 use crate::environment::Now;
 use crate::expiring_map::SHARD_COUNT;
 use crate::pacer::{Pacer, TABLE_COST};
+use crate::{Node, TableScale};
 
 /// How long a reservation holds capacity.
 const RESERVATION_LIFETIME: Duration = Duration::from_secs(3);
@@ -31,7 +31,10 @@ const MAX_WAITER_COUNT: usize = 256;
 const MAX_QUEUE_COUNT: usize = 1 << 12;
 
 /// The admission state of the accounts that have a login in progress.
-pub(super) struct Queues([Mutex<BTreeMap<AccountId, Queue>>; SHARD_COUNT]);
+pub(super) struct Queues {
+    shards: [Mutex<BTreeMap<AccountId, Queue>>; SHARD_COUNT],
+    shard_capacity: usize,
+}
 
 /// A start that asks for capacity.
 #[derive(Clone, Copy)]
@@ -152,8 +155,9 @@ pub(super) fn select_class(access: Access, usage: &Usage, limits: &Limits) -> Op
 }
 
 impl Queues {
-    pub(super) fn new() -> Self {
-        Self(std::array::from_fn(|_| Mutex::default()))
+    pub(super) fn new(scale: TableScale) -> Self {
+        let shards = std::array::from_fn(|_| Mutex::default());
+        Self { shards, shard_capacity: scale.scale_capacity(MAX_QUEUE_COUNT) }
     }
 
     /// Calls `update` with the queue of `account`, and with whether its shard is full.
@@ -163,7 +167,7 @@ impl Queues {
         update: impl FnOnce(&mut Queue, bool) -> T,
     ) -> T {
         let mut shard = self.get_shard(account).lock();
-        let is_full = shard.len() >= MAX_QUEUE_COUNT;
+        let is_full = shard.len() >= self.shard_capacity;
         let queue = shard.entry(*account).or_default();
         let output = update(queue, is_full);
         if queue.is_empty() {
@@ -174,7 +178,7 @@ impl Queues {
 
     /// Frees the memory of abandoned reservations. It needs no account lock.
     pub(super) async fn remove_expired(&self, now: Duration, pacer: &mut Pacer<'_>) {
-        for shard in &self.0 {
+        for shard in &self.shards {
             let mut queue_count = 0;
             shard.lock().retain(|_, queue| {
                 queue_count += 1;
@@ -187,7 +191,7 @@ impl Queues {
 
     fn get_shard(&self, account: &AccountId) -> &Mutex<BTreeMap<AccountId, Queue>> {
         // The first bytes select the partition, of which a node may own only a few.
-        &self.0[usize::from(account.0[31]) % SHARD_COUNT]
+        &self.shards[usize::from(account.0[31]) % SHARD_COUNT]
     }
 }
 

@@ -68,7 +68,6 @@ struct Answers<T> {
 pub(crate) fn serve_rounds<T: Send + 'static>(
     node: &Arc<Node>,
     rounds: Vec<(T, Round)>,
-    _: crate::Hop,
 ) -> Vec<PendingResults<T>> {
     let mut batch = Batch::new(Context::new(node), rounds.len());
     let (mut starts, mut cold_starts) = (Vec::with_capacity(rounds.len()), Vec::new());
@@ -95,12 +94,8 @@ pub(crate) fn serve_rounds<T: Send + 'static>(
 }
 
 /// Serves `round` in a batch of its own.
-pub(crate) async fn serve_round(
-    node: &Arc<Node>,
-    round: Round,
-    hop: crate::Hop,
-) -> Result<Response, Refusal> {
-    let results = serve_rounds(node, vec![((), round)], hop);
+pub(crate) async fn serve_round(node: &Arc<Node>, round: Round) -> Result<Response, Refusal> {
+    let results = serve_rounds(node, vec![((), round)]);
     join_results(results).await.pop().expect("the request has a result").1
 }
 

@@ -12,7 +12,7 @@ use splitpass_protocol::{AccountId, Epochs, OPERATOR_COUNT, Subject, Timestamp};
 use super::attempts::EntryKey;
 use super::batch::Context;
 use super::start::check_freshness;
-use super::{confirmation, credential};
+use super::{confirmation, credential, refresh};
 use crate::Node;
 use crate::records::{History, LoginRecord};
 use crate::tickets::WriteTerms;
@@ -121,7 +121,7 @@ impl ProvedLogin {
         let AccountFields { wrapped_device_key, key_epochs, argon2_profile, .. } =
             handshake.fields.ok_or(Refusal::InvalidProof)?;
         let refresh_interval = match is_outdated(cluster, argon2_profile, &key_epochs) {
-            true => node.login.refresh_limiter.count_login(node.environment.get_monotonic_time()),
+            true => refresh::count_login(node),
             false => 1,
         };
         let Handshake { account, key, timestamp, .. } = &**handshake;

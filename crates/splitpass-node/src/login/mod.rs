@@ -50,9 +50,9 @@ use super::{Node, NodeParameters};
 use crate::expiring_map::ExpiringMap;
 use crate::pacer::Pacer;
 
-/// The most confirmed attempts in memory, at about 180 bytes each. The oldest is evicted.
+/// The most confirmed attempts in memory, at about 90 bytes each. The oldest is evicted.
 const MAX_CONFIRMED_COUNT: usize = 1 << 20;
-/// The most client signatures in memory, at about 190 bytes each. The oldest is evicted.
+/// The most client signatures in memory, at about 120 bytes each. The oldest is evicted.
 const MAX_SIGNATURE_COUNT: usize = 1 << 18;
 /// How long a confirmed attempt stays in memory: at least two context lifetimes.
 const CONFIRMED_LIFETIME: Duration = Duration::from_secs(60);
@@ -64,10 +64,9 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 pub enum PeerRequest {
     /// Asks for a signature over each attempt for which the peer has seen proof of the password.
     SignConfirmations(Vec<Confirmation>),
-    /// Asks for the signatures that clients sent with their `KE3`. Earlier releases refuse it.
+    /// Asks for the signatures that clients sent with their `KE3`.
     GetClientSignatures(Vec<AttemptId>),
-    /// Asks for the credential whose password each attempt proved to the peer itself. Releases before
-    /// format version 6 refuse it as invalid.
+    /// Asks for the credential whose password each attempt proved to the peer itself.
     GetProvedCredentials(Vec<AttemptId>),
 }
 
@@ -96,13 +95,14 @@ pub(super) struct State {
 
 impl State {
     pub(super) fn load(parameters: &NodeParameters) -> Result<Self, StoreError> {
+        let scale = parameters.environment.get_table_scale();
         Ok(Self {
             priority_key: PriorityKey::new(parameters.keys.get_enumeration_key()),
-            admission: admission::Queues::new(),
-            handshakes: ExpiringMap::new(parameters.environment.get_max_login_count()),
-            confirmed: ExpiringMap::new(MAX_CONFIRMED_COUNT),
-            signatures: ExpiringMap::new(MAX_SIGNATURE_COUNT),
-            retention: retention::Retention::new(),
+            admission: admission::Queues::new(scale),
+            handshakes: ExpiringMap::new(scale.get_max_login_count()),
+            confirmed: ExpiringMap::new(scale.scale_capacity(MAX_CONFIRMED_COUNT)),
+            signatures: ExpiringMap::new(scale.scale_capacity(MAX_SIGNATURE_COUNT)),
+            retention: retention::Retention::new(scale),
             checks: peer_check::Schedule::default(),
             refresh_limiter: refresh::RefreshLimiter::default(),
             counters: statistics::Counters::default(),

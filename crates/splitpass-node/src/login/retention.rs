@@ -16,15 +16,15 @@ use super::attempts::{EntryKey, Limits};
 use super::confirmation::ConfirmedAttempt;
 use super::evaluations::CredentialId;
 use super::{CONFIRMED_LIFETIME, MAINTENANCE_INTERVAL};
-use crate::Node;
 use crate::expiring_map::ExpiringMap;
 use crate::pacer::{Pacer, TABLE_COST};
+use crate::{Node, TableScale};
 
 /// A peer that has answered no heartbeat for this long is silent.
 const SILENCE_THRESHOLD: Duration = Duration::from_secs(3);
 /// Attempts confirmed within this time of a silent peer's last contact are always kept.
 const LAST_CONTACT_MARGIN: Duration = Duration::from_secs(10);
-/// The most attempts in the in-memory index, at about 180 bytes each. The oldest is evicted.
+/// The most attempts in the in-memory index, at about 90 bytes each. The oldest is evicted.
 const MAX_RETAINED_COUNT: usize = 1 << 20;
 /// Attempts outside every such margin are kept only while the index has fewer than this.
 const MAX_OPTIONAL_COUNT: usize = 1 << 18;
@@ -47,8 +47,9 @@ pub(super) struct Retention {
 }
 
 impl Retention {
-    pub(super) fn new() -> Self {
-        Self { versions: ExpiringMap::new(MAX_RETAINED_COUNT), is_loaded: AtomicBool::new(false) }
+    pub(super) fn new(scale: TableScale) -> Self {
+        let versions = ExpiringMap::new(scale.scale_capacity(MAX_RETAINED_COUNT));
+        Self { versions, is_loaded: AtomicBool::new(false) }
     }
 
     /// Fails while the index is incomplete, because a peer would take a missing attempt as final.
@@ -108,7 +109,8 @@ pub(super) async fn retain_for_silent_peers(
     pacer: &mut Pacer<'_>,
 ) -> Result<(), StoreError> {
     let retention = &node.login.retention;
-    let has_optional_capacity = || retention.count_attempts() < MAX_OPTIONAL_COUNT;
+    let max_optional_count = node.environment.get_table_scale().scale_capacity(MAX_OPTIONAL_COUNT);
+    let has_optional_capacity = || retention.count_attempts() < max_optional_count;
     let first_time = (node.list_peer_contact_times().into_iter())
         .filter(|contact| now.saturating_sub(*contact) > SILENCE_THRESHOLD)
         .filter(|contact| {

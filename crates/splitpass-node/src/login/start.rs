@@ -1,7 +1,6 @@
 //! The first round of a login: admit, record, evaluate, sync, answer. [`super::batch`] calls the steps.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::channel::oneshot;
@@ -22,7 +21,7 @@ use super::credential::EvaluationInput;
 use super::evaluations::CredentialId;
 use super::finish::{AccountFields, Handshake};
 use super::proof::{Proof, classify_entry};
-use super::{confirmation, credential};
+use super::{confirmation, credential, refresh};
 use crate::records::LoginRecord;
 use crate::{Node, records, repair, tickets};
 
@@ -157,13 +156,7 @@ impl Start {
         let blinded_element = request.ke1.get_blinded_element();
         let attempt = AttemptId::derive(cluster.get_id(), &request.account, &blinded_element);
         if matches!(request.purpose, Purpose::Write(WriteIntent { kind: WriteKind::Refresh, .. })) {
-            if node.is_backlogged.load(Relaxed) {
-                return Err(Refusal::InvalidRequest(
-                    "the node has no capacity for a refresh".to_owned(),
-                ));
-            }
-            let now = node.environment.get_monotonic_time();
-            node.login.refresh_limiter.check_refresh(&attempt, now)?;
+            refresh::check_refresh(node, &attempt)?;
         }
         Ok(Box::new(Self {
             context: Arc::clone(context),

@@ -27,6 +27,8 @@ use crate::pacer::Pacer;
 const CHANNEL_LIFETIME: Duration = Duration::from_secs(60);
 /// A channel keeps the replies to this many of its latest requests, and ignores older requests.
 const REPLY_WINDOW: usize = 4;
+/// The most bytes of those replies. Beyond it the oldest are served again, as by a restarted node.
+const MAX_KEPT_BYTES: usize = 2 * MAX_DATAGRAM_BYTES;
 /// The most duplicates that wait for one reply. The oldest gets none.
 const MAX_WAITER_COUNT: usize = 4;
 /// Exceeds the packets of a login or a write, with retransmissions on all carriers.
@@ -289,7 +291,17 @@ impl ReplySlot {
     fn replace_slot(&self, new_slot: Slot) -> Vec<BoxedResponder> {
         let mut slots = self.channel.slots.lock();
         let slot = slots.iter_mut().find(|(counter, _)| *counter == self.id.counter);
-        slot.map_or_else(Vec::new, |(_, slot)| std::mem::replace(slot, new_slot).into_waiters())
+        let old_slot = slot.map(|(_, slot)| std::mem::replace(slot, new_slot));
+        let mut kept_bytes = 0;
+        for (_, slot) in slots.iter_mut().rev() {
+            if let Slot::Replied(reply) = slot {
+                kept_bytes += reply.len();
+                if kept_bytes > MAX_KEPT_BYTES {
+                    *slot = Slot::Vacant;
+                }
+            }
+        }
+        old_slot.map_or_else(Vec::new, Slot::into_waiters)
     }
 }
 

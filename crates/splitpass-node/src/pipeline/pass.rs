@@ -10,7 +10,6 @@ use splitpass_protocol::transport::{Hint, ReplyBody, ReplyPacket, RequestBody, R
 
 use super::channels::{self, KeySource, Plaintext, ReplySlot};
 use super::{BoxedResponder, Ingress};
-use crate::Hop;
 use crate::admission::{
     Arrival, Origin, PacketResult, Permit, Rank, Rejection, SourceClass, Verdict,
 };
@@ -107,7 +106,7 @@ pub(super) fn serve_jobs<I: Ingress>(ingress: &Arc<I>, jobs: Vec<(Job<I>, Verdic
     }
 
     if !pass.rounds.is_empty() {
-        for results in login::serve_rounds(node, pass.rounds, Hop::Client) {
+        for results in login::serve_rounds(node, pass.rounds) {
             let ingress = Arc::clone(ingress);
             let end = async move { end_exchanges(&*ingress, results.await.into_iter()) };
             node.environment.spawn(Box::pin(end));

@@ -33,7 +33,7 @@ impl Node {
     ) -> Result<Response, Refusal> {
         let partition = request.get_account().map(|account| self.get_partition(&account));
         let Some(partition) = partition.filter(|partition| !self.is_serving(*partition)) else {
-            return self.dispatch_request(request, hop).await;
+            return self.serve_request(request).await;
         };
         let cluster = self.get_cluster();
         let owner = cluster.get_owner(self.operator, partition);
@@ -43,7 +43,7 @@ impl Node {
         } else if holder.id != self.id && self.is_reachable(self.operator, holder.id) {
             (holder, PeerRequest::ForwardToHolder(Box::new(request)))
         } else {
-            return self.dispatch_request(request, hop).await;
+            return self.serve_request(request).await;
         };
         let result =
             Box::pin(self.call_node(self.operator, target, &request, FORWARD_TIMEOUT)).await;
@@ -53,21 +53,13 @@ impl Node {
         })
     }
 
-    /// Serves a request that another node has forwarded, and that is not forwarded again.
+    /// Serves `request` here. Each handler is boxed, so that a request allocates and copies only its
+    /// own handler's state.
     pub(crate) async fn serve_request(
         self: &Arc<Self>,
         request: Request,
     ) -> Result<Response, Refusal> {
-        self.dispatch_request(request, Hop::Node).await
-    }
-
-    /// Each handler is boxed, so that a request allocates and copies only its own handler's state.
-    async fn dispatch_request(
-        self: &Arc<Self>,
-        request: Request,
-        hop: Hop,
-    ) -> Result<Response, Refusal> {
-        let serve_round = |round| Box::pin(login::serve_round(self, round, hop));
+        let serve_round = |round| Box::pin(login::serve_round(self, round));
         match request {
             Request::Start(request) => {
                 serve_round(Round::Start { request, needs_reservation: false }).await

@@ -68,7 +68,7 @@ impl State {
             audit_backlog: audit_backlog::Backlog::new(parameters),
             conflict_budget: Default::default(),
             signatures: Default::default(),
-            write_times: write_times::WriteTimes::new(),
+            write_times: write_times::WriteTimes::new(parameters.environment.get_table_scale()),
             counters: Counters::default(),
         })
     }

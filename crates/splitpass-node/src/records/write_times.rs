@@ -6,10 +6,11 @@ use std::time::Duration;
 use splitpass_protocol::{AccountId, Timestamp};
 
 use super::Record;
+use crate::TableScale;
 use crate::expiring_map::ExpiringMap;
 use crate::pacer::Pacer;
 
-/// The most writes, at about 130 bytes each. The oldest is evicted.
+/// The most writes, at about 75 bytes each. The oldest is evicted.
 const MAX_WRITE_COUNT: usize = 1 << 17;
 /// Longer than a start from before the write stays fresh.
 const LIFETIME: Duration = Duration::from_secs(60);
@@ -18,8 +19,8 @@ const LIFETIME: Duration = Duration::from_secs(60);
 pub(crate) struct WriteTimes(ExpiringMap<(AccountId, u64), Timestamp>);
 
 impl WriteTimes {
-    pub(super) fn new() -> Self {
-        Self(ExpiringMap::new(MAX_WRITE_COUNT))
+    pub(super) fn new(scale: TableScale) -> Self {
+        Self(ExpiringMap::new(scale.scale_capacity(MAX_WRITE_COUNT)))
     }
 
     /// Records the adoption of `record` at the monotonic time `now`.

@@ -23,6 +23,7 @@ pub(crate) struct Metrics {
     packet_counters: [Vec<Counter>; 3],
     link_messages: Family<Label<&'static str>, Counter>,
     pub(crate) capped_relay_packets: Counter,
+    pub(crate) dropped_datagrams: Counter,
     pub(crate) peer_handshake_failures: Counter,
     pub(crate) has_reload_failed: Gauge,
 }
@@ -77,6 +78,7 @@ impl Default for Metrics {
             connections: Family::default(),
             link_messages: Family::default(),
             capped_relay_packets: Counter::default(),
+            dropped_datagrams: Counter::default(),
             peer_handshake_failures: Counter::default(),
             has_reload_failed: Gauge::default(),
         }
@@ -106,6 +108,8 @@ impl Metrics {
         registry.register("link_messages", "Messages from relays", self.link_messages.clone());
         let help = "Packets over a listed relay's operations_per_second";
         registry.register("capped_relay_packets", help, self.capped_relay_packets.clone());
+        let help = "Datagrams that the kernel dropped, mostly from full socket buffers";
+        registry.register("dropped_datagrams", help, self.dropped_datagrams.clone());
         registry.register("requests", "Client requests", self.requests.clone());
         registry.register(
             "request_duration_seconds",

@@ -3,7 +3,7 @@
 use std::fs::{self, Permissions};
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{Ipv4Addr, Shutdown, TcpListener, TcpStream};
-use std::num::{NonZeroU32, NonZeroUsize};
+use std::num::NonZeroU32;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 use std::time::Duration;
@@ -108,14 +108,13 @@ fn a_node_starts_under_a_low_and_under_the_highest_descriptor_limit() {
     assert!(read_max_connections(r#"-Sn "$(ulimit -Hn)""#) > 192.0);
 }
 
-/// A control group needs privileges, so `max_connections` is what a limit of 128 MiB would set.
 #[test]
-fn fifteen_thousand_connections_occupy_at_most_half_of_the_memory_limit() {
-    const LIMIT_MIB: usize = 128;
-    const MAX_CONNECTIONS: usize = LIMIT_MIB * 4;
+fn fifteen_thousand_connections_occupy_at_most_a_quarter_of_the_memory_limit() {
+    const LIMIT_MIB: usize = 256;
+    const MAX_CONNECTIONS: usize = LIMIT_MIB * 2;
     splitpass_server::reserve_descriptors(4096).unwrap();
     let cluster = start_single_node(|config| {
-        config.limits.max_connections = NonZeroUsize::new(MAX_CONNECTIONS).unwrap();
+        config.limits.memory_mib = NonZeroU32::new(LIMIT_MIB as u32);
         config.limits.request_timeout_ms = NonZeroU32::new(900_000).unwrap();
     });
     let initial_bytes = read_peak_memory_bytes(&cluster);
@@ -145,7 +144,7 @@ fn fifteen_thousand_connections_occupy_at_most_half_of_the_memory_limit() {
         assert!(is_reset, "connection {index}: {kind:?}");
     }
     let added_mib = (read_peak_memory_bytes(&cluster) - initial_bytes) >> 20;
-    assert!(added_mib < LIMIT_MIB / 2, "the connections added {added_mib} MiB");
+    assert!(added_mib < LIMIT_MIB / 4, "the connections added {added_mib} MiB");
 }
 
 #[tokio::test]

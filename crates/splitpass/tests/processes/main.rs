@@ -15,6 +15,7 @@ mod import;
 mod linked_files;
 mod local_commands;
 mod maintenance;
+mod memory_limit;
 mod monitoring;
 mod node_check;
 mod operations;
