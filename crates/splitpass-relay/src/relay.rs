@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
@@ -68,6 +69,9 @@ impl Monitored for Relay {
     fn register_metrics(&self, registry: &mut Registry) {
         let registry = registry.sub_registry_with_prefix("relay");
         self.metrics.register(registry);
+        let dropped_count = ConstCounter::new(self.links.count_dropped_datagrams());
+        let help = "Datagrams that the kernel dropped, mostly from full socket buffers";
+        registry.register("dropped_datagrams", help, dropped_count);
         for (name, help, value) in [
             ("ready", "Whether three operators answer", u64::from(self.is_ready())),
             (

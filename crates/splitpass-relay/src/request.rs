@@ -23,7 +23,7 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) struct RateLimited;
 
 impl Relay {
-    /// Answers a `POST` of `body` by the client at `source`, within 9 s.
+    /// Answers a `POST` of `body` by the client at `source`, within 8 s.
     ///
     /// The body's size and duration and the source's rate are limited. The caller bounds the number of
     /// requests in progress.

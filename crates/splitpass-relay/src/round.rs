@@ -8,8 +8,8 @@ use splitpass_protocol::transport::{Hint, ReplyBody, ReplyPacket, RequestId};
 use tokio::sync::{Notify, OwnedSemaphorePermit};
 use tokio::time::{Instant, timeout_at};
 
-/// Exceeds the revocation lease, for which the reply to a write may wait.
-pub(crate) const ROUND_TIMEOUT: Duration = Duration::from_secs(4);
+/// After a third of its default timeout a client takes a request for lost, and opens a second connection.
+const ROUND_TIMEOUT: Duration = Duration::from_secs(3);
 /// A reply is overdue after 1.25 round trips and this long.
 const OVERDUE_MARGIN: Duration = Duration::from_millis(30);
 /// If all other replies are due by then, a complete first round waits this long for them. The
@@ -208,6 +208,6 @@ mod tests {
     async fn overdue_round_ends_with_the_replies_that_it_has_or_with_its_first() {
         assert_eq!(run_round(3, 40, &[10, 20, 900, 5, 60]).await, (80, 4));
         assert_eq!(run_round(3, 40, &[300, 900, 900]).await, (300, 1));
-        assert_eq!(run_round(3, 40, &[9000, 9000, 9000]).await, (4000, 0));
+        assert_eq!(run_round(3, 40, &[9000, 9000, 9000]).await, (3000, 0));
     }
 }

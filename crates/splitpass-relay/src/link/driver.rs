@@ -122,7 +122,8 @@ impl Link {
 
     fn receive_replies(self: &Arc<Self>, replies: impl IntoIterator<Item = Reply>) {
         let LinkState { path, pending, .. } = &mut *self.state.lock();
-        for packet in replies.into_iter().filter_map(|reply| pending.receive_reply(reply)) {
+        let now = self.network.start_time.elapsed();
+        for packet in replies.into_iter().filter_map(|reply| pending.receive_reply(reply, now)) {
             self.spawn_post(path, packet, true);
         }
     }

@@ -24,6 +24,7 @@ use splitpass_protocol::transport::RequestPacket;
 use splitpass_protocol::transport::link::{ForwardedPacket, LinkReply, build_link_key_context};
 use splitpass_protocol::{NodeId, OPERATOR_COUNT, OperatorIndex};
 use splitpass_server::ServerError;
+use splitpass_server::service::count_dropped_datagrams;
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
 use tokio::runtime::Handle;
@@ -125,6 +126,12 @@ impl Links {
             self.schedule_link(link);
         }
         round_trip
+    }
+
+    /// Returns how many datagrams from nodes the kernel has dropped, where the system reports that.
+    pub(crate) fn count_dropped_datagrams(&self) -> u64 {
+        let counts = self.network.iter_sockets().flat_map(|it| count_dropped_datagrams(&it.socket));
+        counts.map(u64::from).sum()
     }
 
     pub(crate) fn list_links(&self) -> Vec<Arc<Link>> {

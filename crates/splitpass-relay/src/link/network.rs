@@ -10,6 +10,7 @@ use splitpass_client_core::{CarrierError, Carriers, PlatformFuture};
 use splitpass_protocol::transport::MAX_DATAGRAM_BYTES;
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
 use splitpass_server::ServerError;
+use splitpass_server::service::set_datagram_buffers;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
@@ -19,7 +20,7 @@ use crate::memory::MemoryLimits;
 /// ports spread a link over all workers, and over equal-cost paths.
 const SOCKET_COUNT: usize = 64;
 /// Holds the burst of replies that follows a stall of the relay or of a node.
-const RECEIVE_BUFFER_BYTES: usize = 2 << 20;
+const BUFFER_BYTES: usize = 2 << 20;
 /// HTTPS requests in progress to one node. It is half of a node's default limit on one source.
 const MAX_POST_COUNT: usize = 256;
 
@@ -47,8 +48,7 @@ impl Network {
         let bind_sockets = |address: SocketAddr| -> io::Result<Vec<_>> {
             let bind_socket = |_| {
                 let socket = UdpSocket::bind(address)?;
-                // The kernel lowers the size to its limit.
-                let _ = socket2::SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES);
+                set_datagram_buffers(&socket, BUFFER_BYTES)?;
                 Ok(Arc::new(LinkSocket { state: UdpSocketState::new((&socket).into())?, socket }))
             };
             (0..SOCKET_COUNT).map(bind_socket).collect()

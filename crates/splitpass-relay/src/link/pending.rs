@@ -14,17 +14,17 @@ use splitpass_protocol::transport::link::ForwardedPacket;
 use splitpass_protocol::transport::{Hint, ReplyBody, RequestId};
 
 use crate::metrics::LinkCounters;
-use crate::round::{ROUND_TIMEOUT, Reply, Waiter};
+use crate::round::{Reply, Waiter};
 
 /// The oldest entry is evicted, so that packets which never get a reply keep no others out.
 const MAX_ENTRY_COUNT: usize = 8192;
 /// A link keeps this many entries even if the other links have used up the [`EntryBudget`].
 const MIN_ENTRY_COUNT: usize = 16;
-/// A link earns one repetition with this many replies. Losses are rarer, so more late replies show a
-/// slow node, and repetitions would only add to its load.
-const REPLIES_PER_REPETITION: u32 = 32;
-/// In replies. It covers the packets of a few lost datagrams.
-const MAX_REPETITION_CREDIT: u32 = 32 * REPLIES_PER_REPETITION;
+/// Bounds the timeout of a slow node. A node drops a request that has waited this long.
+const MAX_SLOW_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long after its last transmission a packet's reply can be fetched. It exceeds the revocation
+/// lease, for which the reply to a write may wait.
+const ENTRY_LIFETIME: Duration = Duration::from_secs(4);
 /// The most requests that wait for one packet's reply. The oldest gets none.
 const MAX_WAITER_COUNT: usize = 4;
 
@@ -39,17 +39,19 @@ struct EntryPermit(Arc<EntryBudget>);
 
 pub(crate) struct PendingPackets {
     entries: HashMap<RequestId, Entry>,
-    /// Each transmission within [`ROUND_TIMEOUT`], the oldest first.
+    /// Each transmission within [`ENTRY_LIFETIME`], the oldest first.
     send_times: VecDeque<(Duration, RequestId)>,
     /// The datagram transmissions that [`Self::poll_lost_packets`] has yet to examine.
     recent_send_times: VecDeque<(Duration, RequestId)>,
-    repetition_credit: u32,
+    /// The moving average of the time until the reply to a first-round packet.
+    reply_time: Duration,
     budget: Arc<EntryBudget>,
     counters: LinkCounters,
 }
 
 struct Entry {
     packet: ForwardedPacket,
+    first_send_time: Duration,
     send_time: Duration,
     waiters: Vec<Waiter>,
     /// A reply that missed its response.
@@ -86,7 +88,7 @@ impl PendingPackets {
             entries: HashMap::new(),
             send_times: VecDeque::new(),
             recent_send_times: VecDeque::new(),
-            repetition_credit: MAX_REPETITION_CREDIT,
+            reply_time: Duration::ZERO,
             budget,
             counters,
         }
@@ -109,12 +111,14 @@ impl PendingPackets {
         now: Duration,
     ) -> bool {
         self.remove_old_entries(now);
+        let timeout = self.extend_timeout(timeout);
         let id = packet.packet.get_id();
         match self.entries.get_mut(&id) {
             None => {
                 let (packet, waiters) = (packet.clone(), vec![waiter]);
                 let entry = Entry {
                     packet,
+                    first_send_time: now,
                     send_time: now,
                     waiters,
                     late_reply: None,
@@ -162,6 +166,7 @@ impl PendingPackets {
         now: Duration,
         output: &mut Vec<ForwardedPacket>,
     ) -> bool {
+        let timeout = self.extend_timeout(timeout);
         while let Some(&(send_time, id)) = self.recent_send_times.front() {
             let entry = self.entries.get_mut(&id).filter(|entry| {
                 entry.send_time == send_time && !entry.has_large_reply && entry.late_reply.is_none()
@@ -172,8 +177,7 @@ impl PendingPackets {
                 }
                 let mut is_needed = false;
                 entry.waiters.iter_mut().for_each(|waiter| is_needed |= waiter.report_loss());
-                if is_needed && self.repetition_credit >= REPLIES_PER_REPETITION {
-                    self.repetition_credit -= REPLIES_PER_REPETITION;
+                if is_needed {
                     self.counters.retransmitted.inc();
                     output.push(entry.packet.clone());
                 }
@@ -186,7 +190,7 @@ impl PendingPackets {
     /// Passes `reply` to the requests that wait for it, or keeps it for the client's next one.
     ///
     /// Returns the packet if an HTTPS request must fetch its reply.
-    pub(super) fn receive_reply(&mut self, reply: Reply) -> Option<ForwardedPacket> {
+    pub(super) fn receive_reply(&mut self, reply: Reply, now: Duration) -> Option<ForwardedPacket> {
         let id = reply.packet.id;
         let entry = self.entries.get_mut(&id).filter(|entry| entry.late_reply.is_none())?;
         if reply.packet.body == ReplyBody::Hint(Hint::TooLarge) {
@@ -197,13 +201,22 @@ impl PendingPackets {
             ReplyBody::Hint(Hint::Unreachable) => self.counters.unreachable.inc(),
             _ => self.counters.answered.inc(),
         };
-        self.repetition_credit = MAX_REPETITION_CREDIT.min(self.repetition_credit + 1);
+        if id.counter == 0 {
+            let sample = (now - entry.first_send_time).min(MAX_SLOW_TIMEOUT);
+            self.reply_time = (15 * self.reply_time + sample) / 16;
+        }
         if entry.deliver_reply(&reply) || reply.is_hint() || reply.permit.is_some() {
             self.entries.remove(&id);
         } else {
             entry.late_reply = Some(reply);
         }
         None
+    }
+
+    /// Lengthens the path's `timeout` while the node is slow. Copies would only add to its load.
+    fn extend_timeout(&self, timeout: Duration) -> Duration {
+        let excess = self.reply_time.saturating_sub(timeout);
+        timeout.saturating_add(3 * excess).min(MAX_SLOW_TIMEOUT).max(timeout)
     }
 
     /// Answers every unanswered packet with [`Hint::Unreachable`].
@@ -217,7 +230,7 @@ impl PendingPackets {
     /// Removes the entries that have expired, and makes room for another.
     pub(super) fn remove_old_entries(&mut self, now: Duration) {
         while let Some(&(send_time, id)) = self.send_times.front() {
-            let is_expired = send_time + ROUND_TIMEOUT <= now;
+            let is_expired = send_time + ENTRY_LIFETIME <= now;
             let max_count =
                 if self.budget.is_exhausted() { MIN_ENTRY_COUNT } else { MAX_ENTRY_COUNT };
             if !is_expired && self.entries.len() < max_count {
@@ -286,7 +299,7 @@ pub(crate) mod tests {
         let pending = &mut create_table();
         for counter in 0..2 {
             add_packet(pending, counter, 0);
-            pending.receive_reply(build_reply(counter, ReplyBody::Sealed(vec![5])));
+            pending.receive_reply(build_reply(counter, ReplyBody::Sealed(vec![5])), TIMEOUT);
         }
         let (round, is_sent) = add_packet(pending, 0, 3999);
         assert_eq!((take_bodies(&round), is_sent), (vec![ReplyBody::Sealed(vec![5])], false));
@@ -299,7 +312,7 @@ pub(crate) mod tests {
         let pending = &mut create_table();
         let requests = [0, 49, 50, 99].map(|time_ms| add_packet(pending, 0, time_ms));
         assert_eq!(requests.each_ref().map(|(_, is_sent)| *is_sent), [true, false, true, false]);
-        pending.receive_reply(build_reply(0, ReplyBody::Sealed(vec![5])));
+        pending.receive_reply(build_reply(0, ReplyBody::Sealed(vec![5])), TIMEOUT);
         for (round, _) in requests {
             assert_eq!(take_bodies(&round), [ReplyBody::Sealed(vec![5])]);
         }
@@ -311,7 +324,7 @@ pub(crate) mod tests {
         let pending = &mut create_table();
         let _requests = [0, 1].map(|counter| add_packet(pending, counter, 0));
         add_packet(pending, 2, 0);
-        pending.receive_reply(build_reply(0, ReplyBody::Sealed(vec![5])));
+        pending.receive_reply(build_reply(0, ReplyBody::Sealed(vec![5])), TIMEOUT);
         let polls = [49, 50, 3000].map(|time_ms| {
             let mut output = Vec::new();
             let has_more =
@@ -336,20 +349,28 @@ pub(crate) mod tests {
         }
         // The first packet turns out to be only late, and the last is not awaited.
         assert_eq!(count_repetitions(&mut tables[0], 50), 0);
-        tables[0].receive_reply(build_reply(0, ReplyBody::Sealed(vec![5])));
+        tables[0].receive_reply(build_reply(0, ReplyBody::Sealed(vec![5])), TIMEOUT);
         let counts = tables.each_mut().map(|pending| count_repetitions(pending, 50));
         assert_eq!(counts, [0, 0, 0, 1, 1, 0]);
     }
 
     #[test]
-    fn slow_node_gets_one_repetition_for_32_replies() {
-        let (pending, mut repetition_count) = (&mut create_table(), 0);
-        for counter in 0..3200 {
-            let _request = add_packet(pending, counter, 60 * u64::from(counter));
-            repetition_count += count_repetitions(pending, 60 * u64::from(counter) + 50);
-            pending.receive_reply(build_reply(counter, ReplyBody::Sealed(vec![5])));
+    fn slow_node_gets_no_copies_until_it_is_fast_again() {
+        let (pending, mut time_ms) = (&mut create_table(), 0);
+        for (reply_time_ms, expected_count) in [(300, 0), (10, 2)] {
+            for _ in 0..100 {
+                let _request = add_packet(pending, 0, time_ms);
+                time_ms += reply_time_ms;
+                let reply = build_reply(0, ReplyBody::Sealed(vec![5]));
+                pending.receive_reply(reply, Duration::from_millis(time_ms));
+            }
+            // Both the link and the client repeat a packet that has had no reply for 400 ms.
+            let _request = add_packet(pending, 0, time_ms);
+            time_ms += 400;
+            let link_count = count_repetitions(pending, time_ms);
+            assert_eq!(link_count + usize::from(add_packet(pending, 0, time_ms).1), expected_count);
+            pending.fail_packets();
         }
-        assert_eq!(repetition_count, 32 + 99);
     }
 
     #[test]
@@ -384,7 +405,7 @@ pub(crate) mod tests {
         let (round, is_sent) = add_packet(pending, 0, 10);
         assert!(is_sent && pending.count_unanswered() <= MAX_ENTRY_COUNT);
         assert_eq!(take_bodies(&requests[0].0), [ReplyBody::Hint(Hint::Overloaded)]);
-        pending.receive_reply(build_reply(0, ReplyBody::Sealed(vec![5])));
+        pending.receive_reply(build_reply(0, ReplyBody::Sealed(vec![5])), TIMEOUT);
         assert_eq!(take_bodies(&round), [ReplyBody::Sealed(vec![5])]);
     }
 
@@ -393,8 +414,8 @@ pub(crate) mod tests {
         let pending = &mut create_table();
         let (round, _) = add_packet(pending, 0, 0);
         let hint = build_reply(0, ReplyBody::Hint(Hint::TooLarge));
-        assert!(pending.receive_reply(hint.clone()).is_some());
-        assert!(pending.receive_reply(hint).is_none());
+        assert!(pending.receive_reply(hint.clone(), TIMEOUT).is_some());
+        assert!(pending.receive_reply(hint, TIMEOUT).is_none());
         assert!(!add_packet(pending, 0, 1000).1);
         pending.fail_packets();
         assert_eq!(take_bodies(&round), [ReplyBody::Hint(Hint::Unreachable)]);
