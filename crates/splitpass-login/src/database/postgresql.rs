@@ -60,6 +60,8 @@ pub(super) struct Pool {
     begin_sql: &'static str,
     response_timeout: Duration,
     permits: Arc<Semaphore>,
+    /// All but batches take one first, so that a flood of other requests delays no login or token.
+    unbatched_permits: Arc<Semaphore>,
     idle_connections: Mutex<Vec<(Connection, Instant)>>,
     /// Held while a connection opens, so that at most one has not passed [`SERVER_CHECK`].
     opening_lock: tokio::sync::Mutex<()>,
@@ -68,7 +70,7 @@ pub(super) struct Pool {
 /// A connection in use. When it is dropped, its transaction is rolled back.
 pub(super) struct Lease {
     pool: Arc<Pool>,
-    slot: Option<(Connection, OwnedSemaphorePermit)>,
+    slot: Option<(Connection, [Option<OwnedSemaphorePermit>; 2])>,
     is_in_transaction: AtomicBool,
     is_broken: AtomicBool,
 }
@@ -92,6 +94,7 @@ impl Pool {
             response_timeout: RESPONSE_TIMEOUT,
             // One is left for `SERVER_CHECK`, while the processes of all others still wait.
             permits: Arc::new(Semaphore::new(size - 1)),
+            unbatched_permits: Arc::new(Semaphore::new((2 * (size - 1)).div_ceil(3))),
             idle_connections: Mutex::default(),
             opening_lock: Default::default(),
         })
@@ -104,13 +107,13 @@ impl Pool {
     }
 
     pub async fn begin(self: &Arc<Self>) -> Result<Lease> {
-        let lease = self.acquire().await?;
+        let lease = self.acquire(Some(&self.unbatched_permits)).await?;
         lease.run_script(self.begin_sql).await?;
         Ok(lease)
     }
 
     pub async fn run(self: &Arc<Self>, sql: &str, parameters: &[Value]) -> Result<Output> {
-        let lease = self.acquire().await?;
+        let lease = self.acquire(Some(&self.unbatched_permits)).await?;
         let query = lease.get_client().query_typed_raw(sql, encode_values(parameters));
         lease.run_pipelined(self.begin_sql, query).await
     }
@@ -122,7 +125,7 @@ impl Pool {
         sql: &'static str,
         inputs: &[Vec<Value>],
     ) -> Result<Vec<Option<Row>>> {
-        let (arrays, lease) = (collect_arrays(inputs), self.acquire().await?);
+        let (arrays, lease) = (collect_arrays(inputs), self.acquire(None).await?);
         let (client, parameters) = (lease.get_client(), encode_arrays(&arrays));
         let begin_sql = if inputs.len() > 1 { BEGIN_BATCH } else { BEGIN_CALL };
         let output = if self.options.prepares_batches {
@@ -135,17 +138,22 @@ impl Pool {
         assign_rows(output?, inputs.len())
     }
 
-    async fn acquire(self: &Arc<Self>) -> Result<Lease> {
+    async fn acquire(self: &Arc<Self>, share: Option<&Arc<Semaphore>>) -> Result<Lease> {
         let acquisition = async {
-            let permit = Arc::clone(&self.permits).acquire_owned().await;
-            let permit = permit.expect("the semaphore is never closed");
+            let mut permits = [None, None];
+            for (permit, semaphore) in
+                permits.iter_mut().zip(share.into_iter().chain([&self.permits]))
+            {
+                *permit =
+                    Some(Arc::clone(semaphore).acquire_owned().await.expect("it is never closed"));
+            }
             if let Some(connection) = self.take_idle_connection() {
-                return Ok((connection, permit));
+                return Ok((connection, permits));
             }
             let _guard = self.opening_lock.lock().await;
             match self.take_idle_connection() {
-                Some(connection) => Ok((connection, permit)),
-                None => Ok((self.open_connection().await?, permit)),
+                Some(connection) => Ok((connection, permits)),
+                None => Ok((self.open_connection().await?, permits)),
             }
         };
         let slot: Result<_> = (timeout(ACQUISITION_TIMEOUT, acquisition).await)
@@ -284,7 +292,7 @@ impl Lease {
 
 impl Drop for Lease {
     fn drop(&mut self) {
-        let Some((connection, permit)) = self.slot.take() else { return };
+        let Some((connection, permits)) = self.slot.take() else { return };
         if *self.is_broken.get_mut() {
             return;
         }
@@ -292,13 +300,13 @@ impl Drop for Lease {
             return self.pool.release(connection);
         }
         let (pool, runtime) = (Arc::clone(&self.pool), tokio::runtime::Handle::try_current());
-        // A cancelled call's statement may still be running, so the permit stays taken.
+        // A cancelled call's statement may still be running, so the permits stay taken.
         let roll_back = async move {
             let rollback = connection.client.batch_execute("ROLLBACK");
             if matches!(timeout(RESPONSE_TIMEOUT, rollback).await, Ok(Ok(()))) {
                 pool.release(connection);
             }
-            drop(permit);
+            drop(permits);
         };
         drop(runtime.map(|runtime| runtime.spawn(roll_back)));
     }

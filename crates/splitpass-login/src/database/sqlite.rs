@@ -17,6 +17,8 @@ const STATEMENT_CACHE_SIZE: usize = 256;
 
 pub(super) struct Connections {
     writer: Arc<Mutex<Worker>>,
+    /// All writers but batches take it first, so that a batch waits for at most two of them.
+    unbatched_lock: Mutex<()>,
     /// Its queries do not wait for a commit's `fsync`.
     reader: Worker,
 }
@@ -38,7 +40,11 @@ impl Connections {
     pub fn open(path: &Path) -> anyhow::Result<Self> {
         let start_worker =
             || Worker::start(path).with_context(|| format!("cannot open {}", path.display()));
-        Ok(Self { writer: Arc::new(Mutex::new(start_worker()?)), reader: start_worker()? })
+        Ok(Self {
+            writer: Arc::new(Mutex::new(start_worker()?)),
+            unbatched_lock: Mutex::default(),
+            reader: start_worker()?,
+        })
     }
 
     pub async fn run(&self, sql: &'static str, parameters: Vec<Value>) -> Result<Output> {
@@ -46,7 +52,7 @@ impl Connections {
         if sql.trim_start().starts_with("SELECT") {
             self.reader.call(job).await
         } else {
-            self.writer.lock().await.call(job).await
+            self.lock_writer().await.call(job).await
         }
     }
 
@@ -59,20 +65,29 @@ impl Connections {
         if sql.trim_start().starts_with("SELECT") {
             return self.reader.call(move |session| session.run_each(sql, inputs)).await;
         }
-        let transaction = self.begin().await?;
+        let transaction = Transaction::begin(Arc::clone(&self.writer).lock_owned().await).await?;
         let rows = transaction.run_batch(sql, inputs).await?;
         transaction.run_script("COMMIT").await?;
         Ok(rows)
     }
 
     pub async fn begin(&self) -> Result<Transaction> {
-        let transaction = Transaction(Arc::clone(&self.writer).lock_owned().await);
-        transaction.run_script("BEGIN IMMEDIATE").await?;
-        Ok(transaction)
+        Transaction::begin(self.lock_writer().await).await
+    }
+
+    async fn lock_writer(&self) -> OwnedMutexGuard<Worker> {
+        let _guard = self.unbatched_lock.lock().await;
+        Arc::clone(&self.writer).lock_owned().await
     }
 }
 
 impl Transaction {
+    async fn begin(writer: OwnedMutexGuard<Worker>) -> Result<Self> {
+        let transaction = Self(writer);
+        transaction.run_script("BEGIN IMMEDIATE").await?;
+        Ok(transaction)
+    }
+
     pub async fn run(&self, sql: &'static str, parameters: Vec<Value>) -> Result<Output> {
         self.0.call(move |session| session.run(sql, parameters)).await
     }

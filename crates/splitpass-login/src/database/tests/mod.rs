@@ -45,6 +45,16 @@ async fn check_transactions_and_batches(database: Database) {
         assert_eq!(row.unwrap().unwrap().get::<String>(0).unwrap(), *key);
     }
     assert_eq!(count_items(&database).await, 1000);
+
+    // A batch overtakes the transactions that wait for a connection.
+    let finished_count = std::cell::Cell::new(0);
+    let flood = futures::future::join_all((0..100).map(async |_| {
+        let _transaction = database.begin().await.unwrap();
+        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        finished_count.set(finished_count.get() + 1);
+    }));
+    let call = async { batcher.run(params!["late", ""]).await.map(|_| finished_count.get()) };
+    assert!(tokio::join!(flood, call).1.unwrap() < 90);
 }
 
 #[tokio::test]
