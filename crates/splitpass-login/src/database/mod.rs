@@ -19,7 +19,7 @@ mod value;
 use std::ops::Deref;
 use std::sync::Arc;
 
-use anyhow::{Context as _, ensure};
+use anyhow::ensure;
 
 pub use self::batcher::{BatchQuery, Batcher};
 pub use self::store::{Item, PERMANENT_LIFETIME_MS, Store};
@@ -159,9 +159,7 @@ impl Database {
         if applied_count < migrations::NAMES.len() {
             migrator::apply_migrations(&Self::connect_for_migration(location)?, None).await?;
         }
-        let advice = "cannot write to the database; check default_transaction_read_only and the \
-            role's privileges";
-        database.check().await.context(advice).map(|()| database)
+        Ok(database)
     }
 
     /// A migration can outlast any request's timeout.

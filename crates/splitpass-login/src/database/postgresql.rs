@@ -26,6 +26,8 @@ use super::{DatabaseError, FromValue, Output, Result, Row, Value};
 
 /// The longest wait for a connection.
 const ACQUISITION_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long one of several hosts may take to accept a connection.
+const HOST_TIMEOUT: Duration = Duration::from_secs(2);
 /// Closes a connection whose server has not even reported the statement's timeout.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A firewall or a failover can make an idle connection silent.
@@ -53,7 +55,8 @@ const BEGIN_MIGRATION: &str = "BEGIN ISOLATION LEVEL READ COMMITTED;
 const SERVER_CHECK: &str = "SELECT pg_is_in_recovery(), EXISTS (
     SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND usename = current_user
         AND datname = current_database() AND state_change < now() - interval '5 s'),
-    current_setting('synchronous_commit') = 'off'";
+    current_setting('synchronous_commit') = 'off',
+    current_setting('default_transaction_read_only') = 'on'";
 
 pub(super) struct Pool {
     options: ConnectionOptions,
@@ -64,7 +67,8 @@ pub(super) struct Pool {
     unbatched_permits: Arc<Semaphore>,
     idle_connections: Mutex<Vec<(Connection, Instant)>>,
     /// Held while a connection opens, so that at most one has not passed [`SERVER_CHECK`].
-    opening_lock: tokio::sync::Mutex<()>,
+    /// It has the index of the host to try first.
+    opening_lock: tokio::sync::Mutex<usize>,
 }
 
 /// A connection in use. When it is dropped, its transaction is rolled back.
@@ -150,10 +154,10 @@ impl Pool {
             if let Some(connection) = self.take_idle_connection() {
                 return Ok((connection, permits));
             }
-            let _guard = self.opening_lock.lock().await;
+            let mut host_index = self.opening_lock.lock().await;
             match self.take_idle_connection() {
                 Some(connection) => Ok((connection, permits)),
-                None => Ok((self.open_connection().await?, permits)),
+                None => Ok((self.find_primary(&mut host_index).await?, permits)),
             }
         };
         let slot: Result<_> = (timeout(ACQUISITION_TIMEOUT, acquisition).await)
@@ -174,8 +178,27 @@ impl Pool {
         connections.pop().map(|(connection, _)| connection)
     }
 
-    async fn open_connection(&self) -> Result<Connection> {
-        let (client, mut driver) = self.options.config.connect(self.options.tls.clone()).await?;
+    /// tokio-postgres would start at the first host each time, wait for a silent one without limit,
+    /// and keep a former primary that can commit nothing.
+    async fn find_primary(&self, host_index: &mut usize) -> Result<Connection> {
+        let configs = self.options.configs.as_slice();
+        if let [config] = configs {
+            return self.open_connection(config).await;
+        }
+        let mut reasons = Vec::new();
+        for _ in configs {
+            let result = timeout(HOST_TIMEOUT, self.open_connection(&configs[*host_index])).await;
+            match result.unwrap_or_else(|_| Err(fail("no response within 2 s"))) {
+                Ok(connection) => return Ok(connection),
+                Err(error) => reasons.push(format!("host {}: {error}", *host_index + 1)),
+            }
+            *host_index = (*host_index + 1) % configs.len();
+        }
+        Err(fail(&reasons.join("; ")))
+    }
+
+    async fn open_connection(&self, config: &tokio_postgres::Config) -> Result<Connection> {
+        let (client, mut driver) = config.connect(self.options.tls.clone()).await?;
         let task = tokio::spawn(async move {
             while let Some(Ok(message)) = poll_fn(|context| driver.poll_message(context)).await {
                 if is_unreplicated_commit(&message) {
@@ -198,6 +221,8 @@ impl Pool {
                 "PostgreSQL has synchronous_commit = off, with which a crash undoes acknowledged \
                  logouts. Run ALTER ROLE ... SET synchronous_commit = on.",
             ))
+        } else if row.try_get(3)? {
+            Err(fail("PostgreSQL has default_transaction_read_only = on"))
         } else {
             Ok(connection)
         }

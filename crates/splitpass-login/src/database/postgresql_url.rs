@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, bail};
 use tokio_postgres::Config;
-use tokio_postgres::config::{SslMode, TargetSessionAttrs};
+use tokio_postgres::config::SslMode;
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::tls::{TlsOptions, build_tls_config};
@@ -13,7 +13,8 @@ use super::tls::{TlsOptions, build_tls_config};
 const OWN_PARAMETERS: [&str; 5] = ["prepare", "sslmode", "sslrootcert", "sslcert", "sslkey"];
 
 pub(super) struct ConnectionOptions {
-    pub config: Config,
+    /// One for each host.
+    pub configs: Vec<Config>,
     pub tls: MakeRustlsConnect,
     /// Whether each connection keeps the plans of batched queries, which saves PostgreSQL a fifth of
     /// its time at a peak. It is off, because PgBouncer in transaction mode would confuse their names
@@ -32,10 +33,38 @@ pub(super) fn parse_url(url: &str) -> anyhow::Result<ConnectionOptions> {
         |text| percent_encoding::utf8_percent_encode(text, percent_encoding::NON_ALPHANUMERIC);
     let query: Vec<_> =
         others.iter().map(|(name, value)| format!("{name}={}", encode(value))).collect();
-    let mut config: Config = (format!("{base}?{}", query.join("&")).parse())
-        .context("the URL in `database` is invalid")?;
+    let prepares_batches = own_parameters.remove("prepare").map_or(Ok(false), |text| text.parse());
+    let prepares_batches = prepares_batches.context("`prepare` in `database` is invalid")?;
+    let get_parameter = |name: &str| own_parameters.get(name).map(|value| value.to_string());
+    let mode = get_parameter("sslmode").or_else(|| read_variable("PGSSLMODE"));
+    let has_tls = match mode.as_deref() {
+        None => !own_parameters.is_empty(),
+        Some("disable") => false,
+        Some("prefer" | "require" | "verify-ca" | "verify-full" | "no-verify") => true,
+        Some(mode) => bail!("the URL in `database` has the unknown sslmode {mode:?}"),
+    };
+    let urls = split_hosts(base).into_iter().map(|url| format!("{url}?{}", query.join("&")));
+    let configs = urls.map(|url| build_config(&url, has_tls)).collect::<Result<_, _>>()?;
+    let tls = build_tls_config(&TlsOptions {
+        is_verified: has_tls && mode.as_deref() != Some("no-verify"),
+        root_file: get_parameter("sslrootcert").filter(|path| path != "system"),
+        identity_files: get_parameter("sslcert").zip(get_parameter("sslkey")),
+    });
+    let tls = MakeRustlsConnect::new(tls.context("cannot set up TLS for `database`")?);
+    Ok(ConnectionOptions { configs, tls, prepares_batches })
+}
 
-    let read_variable = |name| std::env::var(name).ok();
+/// Returns a URL for each host of `base`, which has no query.
+fn split_hosts(base: &str) -> Vec<String> {
+    let authority_start = base.find("://").map_or(0, |index| index + 3);
+    let start = base.rfind('@').map_or(authority_start, |index| index + 1);
+    let end = base[start..].find('/').map_or(base.len(), |length| start + length);
+    let hosts = base[start..end].split(',');
+    hosts.map(|host| format!("{}{host}{}", &base[..start], &base[end..])).collect()
+}
+
+fn build_config(url: &str, has_tls: bool) -> anyhow::Result<Config> {
+    let mut config: Config = url.parse().context("the URL in `database` is invalid")?;
     if let (None, Some(user)) = (config.get_user(), read_variable("PGUSER")) {
         config.user(user);
     }
@@ -48,31 +77,12 @@ pub(super) fn parse_url(url: &str) -> anyhow::Result<ConnectionOptions> {
     if config.get_application_name().is_none() {
         config.application_name("splitpass-login");
     }
-    if config.get_hosts().len() > 1 {
-        config.target_session_attrs(TargetSessionAttrs::ReadWrite);
-        if config.get_connect_timeout().is_none() {
-            config.connect_timeout(Duration::from_secs(2));
-        }
-    }
     // A migration's statements have no timeout, so only this notices a server that has vanished.
     config.keepalives_idle(Duration::from_secs(10)).keepalives_interval(Duration::from_secs(5));
-
-    let prepares_batches = own_parameters.remove("prepare").map_or(Ok(false), |text| text.parse());
-    let prepares_batches = prepares_batches.context("`prepare` in `database` is invalid")?;
-    let get_parameter = |name: &str| own_parameters.get(name).map(|value| value.to_string());
-    let mode = get_parameter("sslmode").or_else(|| read_variable("PGSSLMODE"));
-    let has_tls = match mode.as_deref() {
-        None => !own_parameters.is_empty(),
-        Some("disable") => false,
-        Some("prefer" | "require" | "verify-ca" | "verify-full" | "no-verify") => true,
-        Some(mode) => bail!("the URL in `database` has the unknown sslmode {mode:?}"),
-    };
     config.ssl_mode(if has_tls { SslMode::Require } else { SslMode::Disable });
-    let tls = build_tls_config(&TlsOptions {
-        is_verified: has_tls && mode.as_deref() != Some("no-verify"),
-        root_file: get_parameter("sslrootcert").filter(|path| path != "system"),
-        identity_files: get_parameter("sslcert").zip(get_parameter("sslkey")),
-    });
-    let tls = MakeRustlsConnect::new(tls.context("cannot set up TLS for `database`")?);
-    Ok(ConnectionOptions { config, tls, prepares_batches })
+    Ok(config)
+}
+
+fn read_variable(name: &str) -> Option<String> {
+    std::env::var(name).ok()
 }

@@ -126,3 +126,20 @@ async fn commit_whose_wait_for_the_standby_is_cancelled_fails() {
     };
     tokio::join!(set_item(&database, "key"), cancel_commit).0.unwrap_err();
 }
+
+#[requires_program("postgres")]
+#[tokio::test]
+async fn writes_move_past_a_silent_host_and_a_former_primary_that_still_runs() {
+    let mut primary = TestServer::start("").await;
+    let standby = primary.add_synchronous_standby().await;
+    migrate(&primary.get_url().into(), None).await.unwrap();
+    let silent_host = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let silent_address = silent_host.local_addr().unwrap();
+    let hosts = format!("{},{silent_address},{}", primary.get_address(), standby.get_address());
+    let location = format!("postgres://login:a,b@{hosts}/postgres").into();
+    let database = Database::open_location(&location, POOL_SIZE).await.unwrap();
+    set_item(&database, "before").await.unwrap();
+    standby.count_rows("SELECT pg_promote()").await;
+    wait_until("a write succeeds", async || set_item(&database, "after").await.is_ok()).await;
+    assert_eq!(standby.count_rows("SELECT FROM items").await, 2);
+}
