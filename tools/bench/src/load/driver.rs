@@ -137,8 +137,10 @@ impl Driver {
             let config = ClientConfig { timeout, ..ClientConfig::default() };
             SessionChecker::new(Client::new(Arc::clone(cluster), platform, config))
         });
-        let setup_client =
-            Client::new(Arc::clone(cluster), Arc::clone(&sources[0]), factory.config.clone());
+        // Its platform has no balancer, so it needs the URL of one relay.
+        let setup_config =
+            ClientConfig { relay: workload.relays.first().cloned(), ..factory.config.clone() };
+        let setup_client = Client::new(Arc::clone(cluster), Arc::clone(&sources[0]), setup_config);
         Self {
             clients: sources.iter().map(create_clients).collect(),
             setup_client: setup_client.with_storage(None),
