@@ -1,5 +1,6 @@
 //! The command `serve`.
 
+use std::io::Write as _;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -25,7 +26,8 @@ pub async fn serve(config: Config, config_path: &Path) -> anyhow::Result<()> {
     let account_jobs = tokio::spawn(accounts::run_jobs(Arc::clone(&service)));
     let oidc_jobs = tokio::spawn(oidc::run_jobs(Arc::clone(&service)));
     let Config { origin, host, port, .. } = &service.config;
-    println!("Serving {origin} on {host}:{port}");
+    // `println` would panic if the reader has gone.
+    let _ = writeln!(std::io::stdout(), "Serving {origin} on {host}:{port}");
 
     let reload_on_request = async {
         while hangup.recv().await.is_some() {

@@ -38,8 +38,9 @@ const SHORT_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 const DRAIN_DELAY: Duration = Duration::from_millis(500);
 /// How long a closing connection waits for its responses.
 pub const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_HEADER_BYTES: u32 = 32 << 10;
-const MAX_STREAM_COUNT: u32 = 128;
+const MAX_HEADER_BYTES: u32 = 20 << 10;
+/// Each can hold a partial request in memory. A page without cached files has seven.
+const MAX_STREAM_COUNT: u32 = 32;
 
 pub fn load_tls_acceptor(files: &TlsConfig) -> anyhow::Result<TlsAcceptor> {
     let key = load_certified_key(&files.certificate_file, &files.key_file)?;

@@ -170,8 +170,7 @@ fn admit_request(server: &Server, kind: Kind, head: &Parts, source: IpAddr) -> O
         "/api/lookup" => (Priority::Lookup, "lookup"),
         _ => (Priority::InProgress, "request"),
     };
-    // A load balancer that removed each overloaded instance would overload the others.
-    if !server.overload.admits(priority) && path != "/healthz" {
+    if !server.overload.admits(priority) {
         server.refusals.increment(label);
         let mut refusal = refuse(ErrorCode::Unavailable, OVERLOAD_RETRY_SECONDS)?;
         refusal.extensions_mut().insert(Overloaded);

@@ -28,7 +28,7 @@ use crate::database::Store;
 use crate::error::{ApiError, ErrorCode};
 use crate::http::{Browser, FailureCode, escape_html, find_cookie, format_cookie};
 use crate::pages::{Page, ReturnPath, encode_parameter, redirect_to};
-use crate::secrets::encode_base64url;
+use crate::secrets::{create_secret, encode_base64url};
 use crate::service::Service;
 use crate::time::get_time_ms;
 
@@ -113,7 +113,10 @@ pub(super) async fn resume_authorization(
         Some(response) => {
             ([(SET_COOKIE, format_request_cookie(&service, &id, None))], response).into_response()
         }
-        None => Page::Login { return_path, authorization_request: text }.into_response(),
+        None => {
+            let authorization_request = text.filter(|text| is_short(text));
+            Page::Login { return_path, authorization_request }.into_response()
+        }
     })
 }
 
@@ -179,10 +182,10 @@ async fn start_login(
     let id = encode_base64url(rand::random::<[u8; 16]>());
     let path = format!("/login/{id}?client={}", encode_parameter(&request.target.client_id));
     let text = service.seal(REQUEST_PURPOSE, &(&id, &request));
-    let cookie = if text.len() <= MAX_COOKIE_LENGTH {
+    let cookie = if is_short(&text) {
         format_request_cookie(service, &id, Some(&text))
     } else {
-        let key = format!(".{}", crate::secrets::create_secret());
+        let key = format!(".{}", create_secret());
         get_store(service).set(&key, &text, REQUEST_LIFETIME_MS, None).await?;
         format_request_cookie(service, &id, Some(&key))
     };
@@ -190,11 +193,17 @@ async fn start_login(
     let response = match request.accepts_any_login() {
         true => {
             let return_path = ReturnPath::parse(&path);
-            Page::Login { return_path, authorization_request: Some(text) }.into_response()
+            Page::Login { return_path, authorization_request: Some(text).filter(|it| is_short(it)) }
+                .into_response()
         }
         false => redirect_to(&path),
     };
     Ok(([(SET_COOKIE, cookie)], response).into_response())
+}
+
+/// Returns whether a sealed request travels in its cookie and its page.
+fn is_short(text: &str) -> bool {
+    text.len() <= MAX_COOKIE_LENGTH
 }
 
 fn unseal_request(service: &Service, text: &str) -> Option<PendingRequest> {

@@ -30,6 +30,7 @@ use self::responses::{allow_scripts, answer_preflight, send_json};
 use self::rules::clients::Clients;
 use self::rules::keys::SigningKeys;
 pub use self::rules::keys::generate_signing_keys;
+use self::stored_tokens::StoredTokens;
 use crate::config::Config;
 use crate::database::Database;
 use crate::http::HttpClient;
@@ -44,6 +45,7 @@ pub struct Provider {
     /// From `lookupKey`, because a refresh token outlasts every one of the `cookieKeys`.
     refresh_keys: SealingKeys,
     queries: GrantQueries,
+    stored_tokens: StoredTokens,
     http_client: HttpClient,
     notice_counter: LabeledCounter,
 }
@@ -70,6 +72,7 @@ impl Provider {
             settings: ArcSwap::from_pointee(settings),
             refresh_keys: SealingKeys::new(std::slice::from_ref(&secrets.lookup_key)),
             queries: GrantQueries::new(database),
+            stored_tokens: StoredTokens::new(database),
             http_client: HttpClient::default(),
             notice_counter: metrics.create_counter("logout_notices", help, "result", results),
         }

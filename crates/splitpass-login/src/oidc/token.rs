@@ -22,7 +22,7 @@ use super::rules::tokens::{
     ACCESS_TOKEN_LIFETIME_SECONDS, AccessToken, AuthorizationCode, Grant, ID_TOKEN_TYPE,
     RefreshToken, Scopes,
 };
-use super::{Settings, grants, stored_tokens};
+use super::{Settings, grants};
 use crate::accounts::Session;
 use crate::service::Service;
 use crate::time::get_time_ms;
@@ -107,7 +107,7 @@ pub async fn revoke_token(
 /// Returns the contents of an unexpired access token, whose grant may have ended.
 pub async fn open_access_token(service: &Service, text: &str) -> Result<Option<AccessToken>> {
     let token = match service.unseal(ACCESS_TOKEN_PURPOSE, text) {
-        None => stored_tokens::find_access_token(&service.database, text).await?,
+        None => service.oidc.stored_tokens.find_access_token(text).await?,
         token => token,
     };
     Ok(token.filter(|token| get_time_ms() < token.expiry_time))
@@ -115,7 +115,7 @@ pub async fn open_access_token(service: &Service, text: &str) -> Result<Option<A
 
 async fn open_refresh_token(service: &Service, text: &str) -> Result<Option<RefreshToken>> {
     Ok(match service.oidc.refresh_keys.unseal(REFRESH_TOKEN_PURPOSE, text) {
-        None => stored_tokens::find_refresh_token(&service.database, text).await?,
+        None => service.oidc.stored_tokens.find_refresh_token(text).await?,
         token => token,
     })
 }
