@@ -3,7 +3,8 @@
 //! No field may hold an e-mail address, a secret, or an account's id, which may be an address.
 
 use std::fmt::Debug;
-use std::io::Write as _;
+use std::io::{self, Write};
+use std::time::Duration;
 
 use serde::Serialize;
 use tracing::field::{Field, Visit};
@@ -15,11 +16,16 @@ use tracing_subscriber::layer::{Context, SubscriberExt as _};
 
 use splitpass_server::service::LogGuard;
 
+/// The lines of this period share one wake-up of the log's thread, and one system call.
+const FLUSH_INTERVAL: Duration = Duration::from_millis(5);
+/// A pipe keeps a write of this size apart from other processes' lines.
+const MAX_WRITE_BYTES: usize = 4096;
+
 /// Installs the process's subscriber. Dropping the result flushes the log.
 ///
 /// A full disk or a stalled reader loses lines, and delays no request.
 pub fn install_log() -> LogGuard {
-    let (writer, guard) = LogGuard::start_writer();
+    let (writer, guard) = LogGuard::start_writer(BatchedOutput(Vec::new()));
     // Other libraries' events can quote a statement's parameters or a recipient.
     let filter = Targets::new().with_target("splitpass", Level::INFO);
     let subscriber = tracing_subscriber::registry().with(JsonLayer(writer).with_filter(filter));
@@ -34,6 +40,9 @@ pub fn log_error(message: &str, error: &anyhow::Error) {
 
 struct JsonLayer(NonBlocking);
 
+/// The lines that standard error has not received yet.
+struct BatchedOutput(Vec<u8>);
+
 /// An unfinished JSON object.
 struct Line(Vec<u8>);
 
@@ -45,6 +54,28 @@ impl<S: Subscriber> Layer<S> for JsonLayer {
         event.record(&mut line);
         line.0.extend(b"}\n");
         let _ = self.0.clone().write_all(&line.0);
+    }
+}
+
+impl BatchedOutput {
+    fn write_lines(&mut self) {
+        let _ = io::stderr().write_all(&self.0);
+        self.0.clear();
+    }
+}
+
+impl Write for BatchedOutput {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        if self.0.len() + line.len() > MAX_WRITE_BYTES {
+            self.write_lines();
+        }
+        self.0.write(line)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.write_lines();
+        std::thread::sleep(FLUSH_INTERVAL);
+        Ok(())
     }
 }
 

@@ -23,10 +23,10 @@ const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct LogGuard(Option<WorkerGuard>);
 
 impl LogGuard {
-    /// Starts the thread that writes to standard error.
-    pub fn start_writer() -> (NonBlocking, Self) {
+    /// Starts the thread that writes to `output`, and flushes it whenever no line waits.
+    pub fn start_writer(output: impl std::io::Write + Send + 'static) -> (NonBlocking, Self) {
         let builder = NonBlockingBuilder::default().buffered_lines_limit(MAX_BUFFERED_LINES);
-        let (writer, guard) = builder.finish(std::io::stderr());
+        let (writer, guard) = builder.finish(output);
         (writer, Self(Some(guard)))
     }
 }
@@ -50,7 +50,7 @@ pub(crate) fn install_subscriber(
     audit_log: Option<Arc<AuditLog>>,
 ) -> Result<LogGuard, ServerError> {
     let filter = parse_filter(config)?;
-    let (writer, guard) = LogGuard::start_writer();
+    let (writer, guard) = LogGuard::start_writer(std::io::stderr());
 
     let diagnostic_layer = match config.format {
         LogFormat::Json => fmt::layer().json().flatten_event(true).with_writer(writer).boxed(),

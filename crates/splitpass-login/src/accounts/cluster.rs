@@ -12,7 +12,7 @@ use splitpass_client::{
 };
 use splitpass_protocol::cluster::{ClusterDocument, parse_registrar_key};
 use splitpass_verifier::internal::read_creation_time;
-use splitpass_verifier::{CheckOptions, LoginRequest, Verifier, VerifierConfig};
+use splitpass_verifier::{LoginRequest, Verifier, VerifierConfig};
 
 use super::logins::build_session_id;
 use crate::config::{Config, read_text_file};
@@ -30,6 +30,8 @@ pub struct ClusterClient {
     pub client: Client,
     pub registrar_key: SigningKey,
     verifier: Verifier,
+    /// Has the timeout of a session check.
+    check_client: Client,
     path: PathBuf,
     document: ArcSwap<ClusterFile>,
     /// The first issues challenges, and each verifies them.
@@ -71,12 +73,14 @@ impl ClusterClient {
         let client =
             create_client(Arc::clone(&cluster), ClientConfig::default()).with_storage(None);
         let check_config = ClientConfig { timeout: OPERATOR_TIMEOUT, ..ClientConfig::default() };
+        let check_client = client.with_config(check_config);
         let verifier_config =
             VerifierConfig { audience: config.origin.clone(), ..VerifierConfig::default() };
         let help = "Requests to the operators about a session's password";
         let results = ["current", "replaced", "unavailable"];
         let cluster_client = Self {
-            verifier: Verifier::new(client.with_config(check_config), verifier_config),
+            verifier: Verifier::new(check_client.clone(), verifier_config),
+            check_client,
             client,
             registrar_key,
             path: path.clone(),
@@ -147,8 +151,11 @@ impl ClusterClient {
 
     /// As [`Self::is_current`], but also sees a write that has not been acknowledged.
     pub async fn ask_operators(&self, token: &Certified<SessionClaims>) -> Result<bool, ApiError> {
-        let result =
-            self.verifier.is_current(&Token::encode(token), &CheckOptions::default()).await;
+        // Most requests need no check, and should not carry its state.
+        let result = match Box::pin(self.check_client.check_session(token)).await {
+            Err(ClientError::InvalidCredentials) => Ok(false),
+            result => result,
+        };
         self.check_counter.increment(match result {
             Ok(true) => "current",
             Ok(false) => "replaced",

@@ -8,15 +8,15 @@ use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize};
 use std::time::{Duration, Instant};
 
 pub const PROBE_INTERVAL: Duration = Duration::from_millis(10);
-/// A longer wait in the scheduler's queues means that the workers have no spare time.
-const MAX_SCHEDULING_DELAY: Duration = Duration::from_millis(20);
+/// A login waits in the scheduler's queues about 30 times.
+const MAX_SCHEDULING_DELAY: Duration = Duration::from_millis(5);
 /// For each worker. At full load, these are the requests of about a fifth of a second.
 const MAX_PENDING_COUNT: usize = 512;
 /// Beyond this multiple, every request is refused, which bounds the memory.
 const HARD_LIMIT_FACTOR: usize = 16;
 /// The level after a calm period. A shorter burst than its 10 probes refuses nothing.
 const MIN_LEVEL: i32 = -20;
-/// From 0 to 100 the level is the percentage of refused logins, and above that also of lookups.
+/// From 0 to 100 the level is the percentage of refused lookups, and above that also of pages.
 const MAX_LEVEL: i32 = 200;
 /// From here on, TLS handshakes wait in the kernel's queue. One costs a third of a login, so those
 /// of refused logins would otherwise take all of the CPU.
@@ -25,10 +25,10 @@ const HANDSHAKE_LEVEL: i32 = 40;
 /// The order in which requests are refused.
 #[derive(Clone, Copy)]
 pub enum Priority {
-    /// The page that begins a login.
-    NewLogin,
-    /// The first request after a password was typed. The operators have done no work for it yet.
+    /// The first request after a password was typed, with which a login's work begins.
     Lookup,
+    /// The page of a login. It is cheap, and refusing it lowers the load only after the typing.
+    Page,
     InProgress,
 }
 
@@ -49,6 +49,7 @@ impl OverloadControl {
         let control = Arc::new(Self::new(runtime.metrics().num_workers()));
         let weak_control = Arc::downgrade(&control);
         std::thread::Builder::new().name("overload".to_owned()).spawn(move || {
+            let (metrics, mut last_park_count) = (runtime.metrics(), 0_u64);
             while let Some(control) = weak_control.upgrade() {
                 let (start_time, (sender, receiver)) = (Instant::now(), std::sync::mpsc::channel());
                 // The task passes through the shared queue, and then through a worker's own.
@@ -57,7 +58,15 @@ impl OverloadControl {
                     sender.send(())
                 });
                 let _ = receiver.recv();
-                control.record_probe(start_time.elapsed());
+                // If a worker has run out of tasks, another process has caused the delay.
+                let park_count =
+                    (0..metrics.num_workers()).map(|it| metrics.worker_park_count(it)).sum();
+                let has_parked = std::mem::replace(&mut last_park_count, park_count) != park_count;
+                control.record_probe(if has_parked {
+                    Duration::ZERO
+                } else {
+                    start_time.elapsed()
+                });
                 std::thread::sleep(PROBE_INTERVAL.saturating_sub(start_time.elapsed()));
             }
         })?;
@@ -67,8 +76,8 @@ impl OverloadControl {
     pub fn admits(&self, priority: Priority) -> bool {
         let level = self.level.load(Relaxed);
         let refused_percentage = match priority {
-            Priority::NewLogin => level,
-            Priority::Lookup => level - 100,
+            Priority::Lookup => level,
+            Priority::Page => level - 100,
             Priority::InProgress => 0,
         };
         (refused_percentage <= 0 || rand::random_range(0..100) >= refused_percentage)
@@ -121,7 +130,7 @@ mod tests {
 
     /// Returns whether all, and whether any, of many requests of each priority are admitted.
     fn list_admissions(control: &OverloadControl) -> [(bool, bool); 3] {
-        [Priority::NewLogin, Priority::Lookup, Priority::InProgress].map(|priority| {
+        [Priority::Lookup, Priority::Page, Priority::InProgress].map(|priority| {
             let admitted_count = (0..1000).filter(|_| control.admits(priority)).count();
             (admitted_count == 1000, admitted_count > 0)
         })
@@ -132,7 +141,7 @@ mod tests {
     const NONE: (bool, bool) = (false, false);
 
     #[test]
-    fn refuses_new_logins_first_and_recovers() {
+    fn refuses_lookups_first_and_recovers() {
         let control = OverloadControl::new(1);
         let record_probes = |count, delay_ms| {
             (0..count).for_each(|_| control.record_probe(Duration::from_millis(delay_ms)));
@@ -140,10 +149,10 @@ mod tests {
         };
         assert_eq!(record_probes(1, 60_000), [ALL; 3]);
         assert!(control.admits_handshakes());
-        assert_eq!(record_probes(30, 25), [SOME, ALL, ALL]);
+        assert_eq!(record_probes(30, 6), [SOME, ALL, ALL]);
         assert!(!control.admits_handshakes());
-        assert_eq!(record_probes(50, 25), [NONE, SOME, ALL]);
-        assert_eq!(record_probes(50, 25), [NONE, NONE, ALL]);
+        assert_eq!(record_probes(50, 6), [NONE, SOME, ALL]);
+        assert_eq!(record_probes(50, 6), [NONE, NONE, ALL]);
         assert_eq!(record_probes(200, 1), [ALL; 3]);
     }
 

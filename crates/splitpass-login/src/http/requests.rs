@@ -71,6 +71,7 @@ pub async fn serve_request(
 ) -> Response {
     let (start_time, (head, body)) = (Instant::now(), request.into_parts());
     let (kind, uri, method) = (classify_request(&head), head.uri.clone(), head.method.clone());
+    let has_origin = head.headers.contains_key(header::ORIGIN);
     let source = find_source(server, peer_address, &head.headers);
     let browser = Browser::new(&server.service.config, source, &head.headers);
     let mut response = match admit_request(server, kind, &head, source) {
@@ -101,10 +102,14 @@ pub async fn serve_request(
     let headers = response.headers_mut();
     headers.entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
     headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
-    if matches!(kind, Kind::SessionPage | Kind::Other) {
-        server.documents.add_security_headers(&server.service, headers);
+    match kind {
+        Kind::SessionPage | Kind::Other => {
+            server.documents.add_security_headers(&server.service, headers)
+        }
+        Kind::Application if has_origin => allow_scripts(headers),
+        _ => {}
     }
-    observe_response(server, kind, &response, start_time.elapsed());
+    observe_response(server, (kind, uri.path()), &response, start_time.elapsed());
     response
 }
 
@@ -116,9 +121,19 @@ pub async fn record_route(request: Request<Body>, next: axum::middleware::Next) 
     response
 }
 
+/// No endpoint for applications reads a cookie, so any origin may read its responses.
+fn allow_scripts(headers: &mut HeaderMap) {
+    headers.insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
+    let names = HeaderValue::from_static("retry-after, www-authenticate");
+    headers.insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, names);
+}
+
 fn classify_request(head: &Parts) -> Kind {
     match head.uri.path() {
-        rules::TOKEN_PATH | rules::USERINFO_PATH | rules::REVOCATION_PATH => Kind::Application,
+        rules::TOKEN_PATH | rules::USERINFO_PATH | rules::REVOCATION_PATH | rules::JWKS_PATH => {
+            Kind::Application
+        }
+        path if rules::METADATA_PATHS.contains(&path) => Kind::Application,
         rules::AUTHORIZATION_PATH | rules::LOGOUT_PATH => Kind::SessionPage,
         path if head.method == Method::POST && path.strip_prefix("/relay") == Some(RELAY_PATH) => {
             Kind::Relay
@@ -166,7 +181,7 @@ fn admit_request(server: &Server, kind: Kind, head: &Parts, source: IpAddr) -> O
         return Some(refusal);
     }
     let (priority, label) = match path {
-        rules::AUTHORIZATION_PATH | "/login" | "/sign-up" => (Priority::NewLogin, "login"),
+        rules::AUTHORIZATION_PATH | "/login" | "/sign-up" => (Priority::Page, "page"),
         "/api/lookup" => (Priority::Lookup, "lookup"),
         _ => (Priority::InProgress, "request"),
     };
@@ -285,16 +300,20 @@ fn render_page(
     }
 }
 
-fn observe_response(server: &Server, kind: Kind, response: &Response, duration: Duration) {
+fn observe_response(
+    server: &Server,
+    (kind, path): (Kind, &str),
+    response: &Response,
+    duration: Duration,
+) {
     let (extensions, status) = (response.extensions(), response.status());
-    let route = match extensions.get::<MatchedPath>().map(MatchedPath::as_str) {
-        Some(rules::AUTHORIZATION_PATH) => "oidc:authorization",
-        Some(rules::TOKEN_PATH) => "oidc:token",
-        Some(rules::USERINFO_PATH) => "oidc:userinfo",
-        Some(rules::REVOCATION_PATH) => "oidc:revocation",
-        Some(path) => path,
-        None if kind == Kind::Relay => "/relay/v2/relay",
-        None => "other",
+    let route = match path {
+        rules::AUTHORIZATION_PATH => "oidc:authorization",
+        rules::TOKEN_PATH => "oidc:token",
+        rules::USERINFO_PATH => "oidc:userinfo",
+        rules::REVOCATION_PATH => "oidc:revocation",
+        _ if matches!(kind, Kind::Relay | Kind::Application) => path,
+        _ => extensions.get::<MatchedPath>().map_or("other", MatchedPath::as_str),
     };
     server.service.metrics.observe_request(route, status, duration);
     let error_code = extensions.get::<ErrorCode>().map(<&str>::from);

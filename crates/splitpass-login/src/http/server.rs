@@ -66,7 +66,7 @@ impl Server {
         let memory_count = read_memory_limit_bytes().map(|bytes| bytes / 2 / CONNECTION_BYTES);
         let connection_count = memory_count.unwrap_or(u64::MAX).min(MAX_CONNECTION_COUNT);
         let (help, kinds) =
-            ("Refusals in an overload", ["login", "lookup", "request", "connection"]);
+            ("Refusals in an overload", ["lookup", "page", "request", "connection"]);
         let server = Arc::new(Self {
             tls: ArcSwapOption::from_pointee(
                 config.tls.as_ref().map(load_tls_acceptor).transpose()?,
@@ -148,8 +148,9 @@ fn create_router() -> Router<Arc<Service>> {
         .route("/healthz", get(check_health))
         .route(device_cookies::ROUTE, get(exchange_item).put(exchange_item))
         .merge(crate::api::create_router())
-        .merge(crate::oidc::create_router())
+        .merge(crate::oidc::create_page_router())
         .route_layer(axum::middleware::from_fn(record_route))
+        .merge(crate::oidc::create_application_router())
         .fallback(show_missing_page)
 }
 

@@ -19,14 +19,14 @@ use anyhow::Context as _;
 use arc_swap::ArcSwap;
 use axum::Router;
 use axum::extract::State;
-use axum::routing::{MethodRouter, any, get, post};
+use axum::routing::{any, get, post};
 use bytes::Bytes;
 
 pub use self::authorize::finish_authorization;
 use self::client_keys::KeySetCache;
 use self::grants::GrantQueries;
 pub use self::hints::store_signing_keys;
-use self::responses::{allow_scripts, answer_preflight, send_json};
+use self::responses::{answer_preflight, send_json};
 use self::rules::clients::Clients;
 use self::rules::keys::SigningKeys;
 pub use self::rules::keys::generate_signing_keys;
@@ -118,27 +118,33 @@ impl Settings {
     }
 }
 
-pub fn create_router() -> Router<Arc<Service>> {
+/// Returns the endpoints that browsers navigate to.
+pub fn create_page_router() -> Router<Arc<Service>> {
+    Router::new()
+        .route(rules::AUTHORIZATION_PATH, get(authorize::authorize).post(authorize::redirect_form))
+        .route("/login/{id}", get(authorize::resume_authorization))
+        .route(rules::LOGOUT_PATH, get(logout::confirm_logout).post(authorize::redirect_form))
+        .route("/oidc/logout/{*name}", any(async || redirect_to(rules::LOGOUT_PATH)))
+}
+
+/// Returns the endpoints that applications call.
+pub fn create_application_router() -> Router<Arc<Service>> {
     let serve_document = |select: fn(&Settings) -> &Bytes| {
         get(async move |State(service): State<Arc<Service>>| {
             send_json(select(&service.oidc.settings.load()).clone())
         })
     };
-    let share = |router: MethodRouter<Arc<Service>>| {
-        router.options(answer_preflight).layer(axum::middleware::map_response(allow_scripts))
-    };
-    let metadata = share(serve_document(|settings| &settings.metadata_json));
-    Router::new()
-        .route("/.well-known/openid-configuration", metadata.clone())
-        .route("/.well-known/oauth-authorization-server", metadata)
-        .route(rules::JWKS_PATH, share(serve_document(|settings| &settings.key_set_json)))
-        .route(rules::AUTHORIZATION_PATH, get(authorize::authorize).post(authorize::redirect_form))
-        .route("/login/{id}", get(authorize::resume_authorization))
-        .route(rules::TOKEN_PATH, share(post(token::issue_tokens)))
-        .route(rules::REVOCATION_PATH, share(post(token::revoke_token)))
-        .route(rules::USERINFO_PATH, share(get(userinfo::get_claims).post(userinfo::get_claims)))
-        .route(rules::LOGOUT_PATH, get(logout::confirm_logout).post(authorize::redirect_form))
-        .route("/oidc/logout/{*name}", any(async || redirect_to(rules::LOGOUT_PATH)))
+    let routes = [
+        (rules::JWKS_PATH, serve_document(|settings| &settings.key_set_json)),
+        (rules::TOKEN_PATH, post(token::issue_tokens)),
+        (rules::REVOCATION_PATH, post(token::revoke_token)),
+        (rules::USERINFO_PATH, get(userinfo::get_claims).post(userinfo::get_claims)),
+    ];
+    let metadata_routes =
+        rules::METADATA_PATHS.map(|path| (path, serve_document(|it| &it.metadata_json)));
+    routes.into_iter().chain(metadata_routes).fold(Router::new(), |router, (path, handlers)| {
+        router.route(path, handlers.options(answer_preflight))
+    })
 }
 
 /// Runs the background jobs until `service.shutdown` is cancelled.

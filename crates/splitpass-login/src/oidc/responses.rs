@@ -29,18 +29,6 @@ pub fn send_value(value: &impl Serialize) -> Response {
     send_json(serde_json::to_vec(value).expect("every map has text keys"))
 }
 
-/// No such endpoint reads a cookie, so any origin may read its responses.
-pub async fn allow_scripts(mut response: Response) -> Response {
-    let is_refusal = response.status().is_client_error();
-    let headers = response.headers_mut();
-    headers.insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
-    if is_refusal {
-        let names = HeaderValue::from_static("www-authenticate");
-        headers.insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, names);
-    }
-    response
-}
-
 pub async fn answer_preflight() -> impl IntoResponse {
     let headers = [
         (header::ACCESS_CONTROL_ALLOW_HEADERS, "authorization, *"),

@@ -18,6 +18,8 @@ mod tests;
 pub const AUTHORIZATION_PATH: &str = "/oidc/authorize";
 pub const JWKS_PATH: &str = "/oidc/jwks";
 pub const LOGOUT_PATH: &str = "/oidc/logout";
+pub const METADATA_PATHS: [&str; 2] =
+    ["/.well-known/openid-configuration", "/.well-known/oauth-authorization-server"];
 pub const REVOCATION_PATH: &str = "/oidc/revoke";
 pub const TOKEN_PATH: &str = "/oidc/token";
 pub const USERINFO_PATH: &str = "/oidc/userinfo";

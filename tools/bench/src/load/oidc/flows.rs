@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, anyhow};
 use base64::Engine as _;
@@ -32,6 +33,8 @@ const MAX_LOGIN_COUNT: usize = 100_000;
 
 /// An application's pool is bounded. Otherwise each waiting request would open a connection.
 const MAX_APPLICATION_REQUEST_COUNT: usize = 256;
+/// How long the service may take to recover from an earlier run's overload.
+const PREPARATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Why an operation has no latency. The variant's name is its result in the report.
 #[derive(Debug, thiserror::Error, strum::IntoStaticStr)]
@@ -41,7 +44,7 @@ pub(super) enum Failure {
     Dropped,
     #[error("no result within --timeout-ms")]
     Timeout,
-    #[error("the service refused the login's first request")]
+    #[error("the service refused the login before it began")]
     Refused,
     #[error("{0:#}")]
     Unavailable(anyhow::Error),
@@ -118,7 +121,15 @@ impl Flows {
             pools,
             application,
         };
-        flows.log_in().await.context("the first login failed; see --print-users")?;
+        let deadline = Instant::now() + PREPARATION_TIMEOUT;
+        loop {
+            match flows.log_in().await {
+                Err(Failure::Refused) if Instant::now() < deadline => {
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                }
+                result => break result.context("the first login failed; see --print-users")?,
+            }
+        }
         Ok(flows)
     }
 
@@ -198,9 +209,6 @@ impl Flows {
         let request =
             build_request(Request::get(format!("{origin}/oidc/authorize?{query}")), String::new());
         let response = browser.send(request?).await.map_err(Failure::Unavailable)?;
-        if response.status() == StatusCode::SERVICE_UNAVAILABLE {
-            return Err(Failure::Refused);
-        }
         let (cookie, authorization_request) =
             parse_page(&check_status(response, "/oidc/authorize")?)?;
         let call_api = async |name: &str, body: Value| {
@@ -283,6 +291,11 @@ fn check_status(response: Response<Bytes>, path: &str) -> Result<Response<Bytes>
     let status = response.status();
     if status == StatusCode::OK {
         return Ok(response);
+    }
+    if status == StatusCode::SERVICE_UNAVAILABLE
+        && ["/oidc/authorize", "/api/lookup"].contains(&path)
+    {
+        return Err(Failure::Refused);
     }
     let json = serde_json::from_slice::<Value>(response.body()).unwrap_or_default();
     let error = anyhow!("{path} answered {status}: {json}");
