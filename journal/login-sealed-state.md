@@ -21,7 +21,7 @@ A request, a code and each token are now encrypted values. OpenID Connect adds o
 | A logout beside a redemption | No lock: the logout detaches the session's grants before the new one commits, and the client gets no notice. | `FOR SHARE` on the session |
 | Rotation of a public client's token | A counter with a grace period of 60 s. A phone that lost the response retries hours later. A deterministic successor, which a thief and the owner would share. | A token has its id and its parent's, and the row has the last used id. One `UPDATE` decides. |
 | Tokens of earlier releases | A migration: the database has only their hashes. | A batched lookup for texts of their length. Their codes lasted a minute, and are dropped. |
-| Basic credentials | Only form-decoded, as RFC 6749 says. curl and Authlib send a secret with `+` as it is. | Both spellings |
+| Basic credentials | Only form-decoded, as RFC 6749 says. curl and some libraries send a secret with `+` as it is. | Both spellings |
 | A client's unknown member | An error: the old server ignored it, so valid files would stop working. | A warning that names it |
 
 A confidential client's refresh and a userinfo call write nothing. DPoP and JWT client authentication write one row for each `jti`, unbatched.

@@ -22,7 +22,7 @@ use std::sync::Arc;
 use anyhow::ensure;
 
 pub use self::batcher::{BatchQuery, Batcher};
-pub use self::store::{Item, PERMANENT_LIFETIME_MS, Store};
+pub use self::store::{PERMANENT_LIFETIME_MS, Store};
 pub(crate) use self::value::params;
 pub use self::value::{FromValue, Row, Value};
 use crate::config::{Config, DatabaseLocation};
