@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use splitpass_crypto::Zeroizing;
-use splitpass_protocol::encoding::{decode, encode};
-use splitpass_protocol::message::{Refusal, Reply, Request};
+use splitpass_protocol::encoding::decode;
+use splitpass_protocol::message::{Refusal, Reply};
 use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::transport::{
     Hint, MAX_DATAGRAM_BYTES, PACKET_PATH, PADDED_DATAGRAM_BYTES, RELAY_PATH,
@@ -110,23 +110,18 @@ impl Driver {
             self.operators,
             target,
             request,
-            kind == RequestKind::Document,
+            kind.is_for_document(),
         );
         let packet = sealed.map(|sealed| build_sealed_packet(operation, target, sealed));
         let id = packet.as_ref().map(RequestPacket::get_id);
-        let is_download = request.len() == 2 && request == encode(&Request::GetCluster);
-        let is_large = is_download || request.len() > MAX_DATAGRAM_REQUEST_BYTES;
+        let is_large = kind == RequestKind::Download || request.len() > MAX_DATAGRAM_REQUEST_BYTES;
         let (now, Scheduler { deliveries, conditions, .. }) =
             (operation.get_monotonic_time(), &mut self.scheduler);
         let delivery = &mut deliveries[operator.to_offset()];
         delivery.submit_request(now, kind, packet, is_large, conditions);
-        match id {
-            Some(id) if is_download => delivery.mark_download(id),
-            Some(_) => {}
-            None => {
-                delivery.silence.error = Some("cluster.json lists no transport key".to_owned());
-                self.queue_download(operation, target, DownloadKind::Unsealed);
-            }
+        if id.is_none() {
+            delivery.silence.error = Some("cluster.json lists no transport key".to_owned());
+            self.queue_download(operation, target, DownloadKind::Unsealed);
         }
         self.scheduler.update_conditions(now);
         id
@@ -258,7 +253,11 @@ impl Driver {
                     let Some(node) = entry.get_node(packet.node) else { continue };
                     if carrier == Carrier::Datagram {
                         self.has_sent = true;
-                        let datagram = packet.encode(PADDED_DATAGRAM_BYTES);
+                        // A node's reply must not exceed the request.
+                        let datagram = packet.encode(match self.get_kind(&packet) {
+                            Some(RequestKind::Page) => MAX_DATAGRAM_BYTES,
+                            _ => PADDED_DATAGRAM_BYTES,
+                        });
                         self.socket.send_datagram(&node.client_address, &datagram);
                         self.next_datagram.get_or_insert_with(|| self.socket.receive_datagram());
                         continue;
@@ -267,9 +266,8 @@ impl Driver {
                 }
             };
             let requests = packets.iter().map(|it| (it.operator, it.get_id())).collect();
-            let has_only_downloads = packets.iter().all(|packet| {
-                self.scheduler.deliveries[packet.operator.to_offset()].is_download(packet.get_id())
-            });
+            let has_only_downloads =
+                packets.iter().all(|it| self.get_kind(it) == Some(RequestKind::Download));
             let protocol = (operation.priority_token.as_ref())
                 .filter(|_| carrier == Carrier::Https)
                 .and_then(|token| token.prove_connection(&packets[0], operation.estimate_time()));
@@ -281,6 +279,10 @@ impl Driver {
             });
         }
         counts != (self.posts.len(), self.next_datagram.is_some())
+    }
+
+    fn get_kind(&self, packet: &RequestPacket) -> Option<RequestKind> {
+        self.scheduler.deliveries[packet.operator.to_offset()].get_kind(packet.get_id())
     }
 
     /// Passes everything that has arrived to the deliveries.
@@ -359,16 +361,29 @@ impl Driver {
             delivery.discard_halves(now);
             return true;
         }
+        let kind = delivery.get_kind(id);
         let output = delivery.handle_packet(now, carrier, packet, conditions, open);
         operation.channels.lock().round_trips = conditions.round_trips;
         if operation.client.config.transport.is_none() || carrier == Carrier::Datagram {
             operation.client.routes.lock()[operator.to_offset()].clone_from(&delivery.route);
         }
         match output {
-            Some(Output::Reply(id, duration, reply)) => {
-                if self.handle_probe_reply(operation, id, &reply) {
-                    return false;
+            Some(Output::Reply(id, _, reply)) if kind == Some(RequestKind::Probe) => {
+                self.handle_probe_reply(operation, id, &reply);
+            }
+            Some(Output::Reply(id, _, reply)) if kind == Some(RequestKind::Page) => {
+                if self.handle_sealed_page(operation, (operator, id), &reply) {
+                    self.events.push_back(DriverEvent::Reply(operator, id, reply));
                 }
+                return true;
+            }
+            Some(Output::Page(id, page)) => {
+                self.handle_unsealed_page(operation, (operator, id), page)
+            }
+            Some(Output::Hint(..)) if kind == Some(RequestKind::Page) => {
+                self.download_whole_document(operation, id)
+            }
+            Some(Output::Reply(id, duration, reply)) => {
                 operation.get_platform().report_reply(operator, duration, None);
                 self.events.push_back(DriverEvent::Reply(operator, id, reply));
                 self.cancel_unsealed_downloads(operator);
@@ -377,10 +392,11 @@ impl Driver {
             Some(Output::Hint(_, hint @ (Hint::Overloaded | Hint::RateLimited))) => {
                 self.events.push_back(DriverEvent::Shed(operator, hint));
             }
-            Some(Output::Hint(node, Hint::UnknownKey))
-                if !self.detect_new_route(operation) && !self.replace_probe(operation, id) =>
-            {
-                self.queue_download(operation, (operator, node), DownloadKind::Unsealed);
+            Some(Output::Hint(node, Hint::UnknownKey)) if !self.detect_new_route(operation) => {
+                match kind {
+                    Some(RequestKind::Probe) => self.replace_probe(operation, id),
+                    _ => self.queue_download(operation, (operator, node), DownloadKind::Unsealed),
+                }
             }
             Some(Output::Document(id, bytes)) => {
                 if let Ok(document) = decode(&bytes) {

@@ -116,7 +116,13 @@ impl Exchange {
     /// As [`Self::wait_for_event`], but returns `None` if no event occurs by `wake_time`.
     pub async fn wait_for_event_until(&mut self, wake_time: Duration) -> Option<Event> {
         let deadline = self.operation.deadline;
-        let get_timer = |driver: &Driver| driver.scheduler.poll_retry_timeout().min(deadline);
+        // A retry's replies would be as unusable as the first, until the document has arrived.
+        let awaits_document = self.operation.awaits_cluster_update();
+        let get_timer = |driver: &Driver| {
+            let page_deadline =
+                if awaits_document { driver.get_page_deadline() } else { Duration::ZERO };
+            driver.scheduler.poll_retry_timeout().max(page_deadline).min(deadline)
+        };
         let get_wake_time = |driver: &Driver| get_timer(driver).min(wake_time);
         if let Some(reply) = self.receive_reply(Mode::Blocked, &get_wake_time).await {
             return Some(Event::Reply(reply));
@@ -307,7 +313,8 @@ impl Exchange {
 
     fn handle_reply(&mut self, operator: OperatorIndex, id: RequestId, reply: &[u8]) {
         let result = self.operation.read_reply(operator, reply);
-        self.has_sent_document[operator.to_offset()] |= matches!(result, Ok(Response::Cluster(_)));
+        self.has_sent_document[operator.to_offset()] |=
+            matches!(result, Ok(Response::Cluster(_) | Response::ClusterUpdates(_)));
         if let Err(Failure::Refused(Refusal::RateLimited(_))) = result {
             self.operation.client.shared.record_rate_limit(operator);
         }

@@ -78,6 +78,7 @@ struct Report {
     /// Its time minus the client's monotonic time, in milliseconds.
     clock_offset: Option<i64>,
     cluster_digest: Option<Digest>,
+    cluster_revision: Option<u64>,
     accepted_epochs: Option<AcceptedEpochs>,
 }
 
@@ -171,6 +172,7 @@ impl Operation {
         let report = &mut self.reports[operator.to_offset()];
         report.clock_offset = Some(clock_offset);
         report.cluster_digest = Some(reply.cluster_digest);
+        report.cluster_revision = Some(reply.cluster_revision);
         report.accepted_epochs = Some(reply.accepted_epochs);
         let shared = &self.client.shared;
         shared.record_digest(operator, reply.cluster_digest);
@@ -275,6 +277,11 @@ impl Operation {
     /// Returns the digest of the `cluster.json` that `operator` has last reported.
     pub fn get_cluster_digest(&self, operator: OperatorIndex) -> Option<Digest> {
         self.reports[operator.to_offset()].cluster_digest
+    }
+
+    /// Returns the revision of that document.
+    pub fn get_cluster_revision(&self, operator: OperatorIndex) -> Option<u64> {
+        self.reports[operator.to_offset()].cluster_revision
     }
 
     /// Returns whether `operator` has reported a `cluster.json` that the client has not fetched.

@@ -146,8 +146,9 @@ impl Equivocation {
                     .then(move |()| network.transmit(call))
                     .boxed();
             }
+            let request = decode(&call.request).expect("a client encoded it");
             let is_hidden = is_selective
-                && decode(&call.request) == Ok(Request::GetCluster)
+                && matches!(request, Request::GetCluster | Request::GetClusterUpdates(_))
                 && scheduler.sample_bool(0.5);
             let cluster = Arc::clone(if is_hidden { &public } else { &shown });
             let edit_reply = move |bytes: Vec<u8>| {
@@ -155,8 +156,14 @@ impl Equivocation {
                 (reply.cluster_revision, reply.cluster_digest) =
                     (cluster.get_revision(), *cluster.get_digest());
                 reply.accepted_epochs.0.fill((0, u32::MAX));
-                if let Ok(Response::Cluster(document)) = &mut reply.result {
-                    **document = cluster.get_document().clone();
+                match (&mut reply.result, &request) {
+                    (Ok(Response::Cluster(document)), _) => {
+                        **document = cluster.get_document().clone()
+                    }
+                    (Ok(Response::ClusterUpdates(page)), Request::GetClusterUpdates(request)) => {
+                        *page = cluster.build_updates_page(request)
+                    }
+                    _ => {}
                 }
                 encode(&reply)
             };

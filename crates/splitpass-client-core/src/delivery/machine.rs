@@ -9,7 +9,10 @@ mod timing;
 use std::time::Duration;
 
 use splitpass_protocol::NodeId;
-use splitpass_protocol::transport::{Hint, ReplyBody, ReplyPacket, RequestId, RequestPacket};
+use splitpass_protocol::cluster::UpdatesPage;
+use splitpass_protocol::transport::{
+    Hint, ReplyBody, ReplyPacket, RequestBody, RequestId, RequestPacket,
+};
 
 pub use self::request::RequestKind;
 use self::request::{Request, Schedule, State};
@@ -40,6 +43,8 @@ pub enum Output<R> {
     Hint(NodeId, Hint),
     /// The answer to an unsealed request, which anyone may have written.
     Document(RequestId, Vec<u8>),
+    /// The same for a page of updates.
+    Page(RequestId, Option<UpdatesPage>),
 }
 
 /// A request that is due on one carrier.
@@ -152,16 +157,14 @@ impl Delivery {
             let id = packet.as_ref().map(RequestPacket::get_id);
             self.pending = Some(Pending { id, send_time: Some(now), timeout_count, silent_since });
         }
-        for other in self.requests.iter_mut().filter(|it| it.kind != RequestKind::Document) {
+        for other in self.requests.iter_mut().filter(|it| !it.kind.is_for_document()) {
             other.is_superseded |= kind == RequestKind::Awaited;
         }
         self.requests.extend(packet.map(|packet| Request {
             kind,
             packet,
             is_large,
-            is_download: false,
             halves: None,
-            is_probe: false,
             is_superseded: false,
             submit_time: now,
             schedules: Default::default(),
@@ -208,7 +211,7 @@ impl Delivery {
                     self.bypass_faulty_relay(now, carrier);
                     return None;
                 };
-                if request.is_probe {
+                if request.kind.is_passive() {
                     let age = now - self.requests.remove(index).submit_time;
                     return Some(Output::Reply(id, age, reply));
                 }
@@ -231,14 +234,20 @@ impl Delivery {
                 Some(Output::Reply(id, now - self.requests.remove(index).submit_time, reply))
             }
             _ if request.is_superseded || schedule.count == 0 => None,
-            ReplyBody::Cluster(bytes) if request.kind == RequestKind::Document => {
+            ReplyBody::Cluster(bytes) if request.kind == RequestKind::Download => {
                 schedule.state = State::Stopped;
                 Some(Output::Document(id, bytes))
+            }
+            ReplyBody::ClusterUpdates(page)
+                if matches!(request.packet.body, RequestBody::GetClusterUpdates(..)) =>
+            {
+                self.requests.remove(index);
+                Some(Output::Page(id, page))
             }
             ReplyBody::Cluster(_) | ReplyBody::ClusterUpdates(_) => None,
             ReplyBody::Hint(hint @ Hint::Cookie(cookie)) if carrier == Datagram => {
                 self.route.record_cookie(node, cookie);
-                self.silence.has_hint |= !request.is_probe;
+                self.silence.has_hint |= !request.kind.is_passive();
                 if schedule.count <= MAX_COOKIE_COUNT {
                     schedule.state = State::Due;
                     // A cookie with each retry must not postpone a rationed connection forever.
@@ -250,9 +259,9 @@ impl Delivery {
             }
             // A relay may give up on it, because it has no reply.
             ReplyBody::Hint(_) if is_first_half => None,
-            ReplyBody::Hint(hint) if request.is_probe => {
+            ReplyBody::Hint(hint) if request.kind.is_passive() => {
                 schedule.state = State::Stopped;
-                (hint == Hint::UnknownKey).then_some(Output::Hint(node, hint))
+                (!is_shed).then_some(Output::Hint(node, hint))
             }
             ReplyBody::Hint(hint) => {
                 self.silence.has_hint |= hint != Hint::Unreachable;
@@ -329,7 +338,7 @@ impl Delivery {
             self.silence.last_carrier_time.get_or_insert(now);
         }
         let fits_datagrams = self.requests[index].fits_datagrams();
-        let Request { kind, packet, halves, is_probe, submit_time, schedules, .. } =
+        let Request { kind, packet, halves, submit_time, schedules, .. } =
             &mut self.requests[index];
         if *kind == RequestKind::Awaited
             && self.silence.newest_carrier.is_none_or(|it| it.0 < carrier)
@@ -351,13 +360,13 @@ impl Delivery {
                 packet.cookie = self.route.get_cookie(packet.node);
                 first_half.iter_mut().for_each(|half| half.cookie = packet.cookie);
             }
-            Https if fits_datagrams && !*is_probe => {
+            Https if fits_datagrams && !kind.is_passive() => {
                 self.silence.connection = Some((packet.node, now))
             }
             Relay | Https => {}
         }
         let is_silent = self.pending.is_some_and(|it| it.silent_since < *submit_time);
-        let is_awaited = is_new && !is_silent && *kind != RequestKind::Document;
+        let is_awaited = is_new && !is_silent && !kind.is_for_document();
         Some(Transmission { carrier, packet, first_half, is_awaited })
     }
 
@@ -408,20 +417,6 @@ impl Delivery {
         self.requests.retain(|request| request.packet.get_id() != id);
     }
 
-    /// Marks `id` as a request for `cluster.json`. It is not repeated while an HTTP request carries it.
-    pub fn mark_download(&mut self, id: RequestId) {
-        if let Some(index) = self.find_request(id) {
-            self.requests[index].is_download = true;
-        }
-    }
-
-    /// Marks `id` as a request to a node that may have replaced the account's owner.
-    pub fn mark_probe(&mut self, id: RequestId) {
-        if let Some(index) = self.find_request(id) {
-            self.requests[index].is_probe = true;
-        }
-    }
-
     /// Lets the write `id` travel as `halves`, whose replies count as its own.
     pub fn add_halves(&mut self, id: RequestId, halves: [RequestPacket; 2]) {
         if let Some(index) = self.find_request(id) {
@@ -444,8 +439,15 @@ impl Delivery {
         self.fallback_time = now;
     }
 
-    pub fn is_download(&self, id: RequestId) -> bool {
-        self.find_request(id).is_some_and(|index| self.requests[index].is_download)
+    pub fn get_kind(&self, id: RequestId) -> Option<RequestKind> {
+        self.find_request(id).map(|index| self.requests[index].kind)
+    }
+
+    /// Returns whether requests go to the node by HTTPS from the start.
+    pub fn needs_connection(&self) -> bool {
+        self.fallback == Https
+            || self.allowed[0][..Https as usize] == [false; 2]
+            || self.reply_carrier == Some(Https)
     }
 
     /// Records that the HTTP request that carried `id` has ended, with or without its reply.

@@ -122,11 +122,13 @@ impl Scheduler {
             self.deliveries[offset].add_connection(now);
         }
         let mut conditions = self.conditions;
-        let mut first_halves = Vec::new();
+        let (mut first_halves, mut has_page) = (Vec::new(), false);
         while let Some(Transmission { carrier, packet, first_half, is_awaited }) =
             self.deliveries.iter_mut().find_map(|it| it.poll_transmit(now, &conditions))
         {
             if carrier == Carrier::Relay {
+                let kind = self.deliveries[packet.operator.to_offset()].get_kind(packet.get_id());
+                has_page |= kind == Some(RequestKind::Page);
                 packets.insert(if is_awaited { awaited_count } else { packets.len() }, packet);
                 first_halves.extend(first_half);
                 awaited_count += usize::from(is_awaited);
@@ -144,7 +146,9 @@ impl Scheduler {
             let max_count = answerable_count.min(packets.len());
             answerable_count -= max_count;
             let (reply_count, count) = match std::mem::take(&mut awaited_count).min(max_count) {
-                _ if conditions.mode == Mode::Lingering || max_count == 0 => (0, 0),
+                _ if max_count == 0 => (0, 0),
+                _ if conditions.mode == Mode::Lingering && has_page => (1, max_count),
+                _ if conditions.mode == Mode::Lingering => (0, 0),
                 // These replace requests whose replies are late, and those replies serve as well.
                 ..THRESHOLD => (1, max_count),
                 count => (THRESHOLD, count),

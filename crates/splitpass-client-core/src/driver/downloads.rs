@@ -3,13 +3,17 @@
 //! The document is large, and concurrent copies share one link. So few downloads run at a time, a
 //! running one is not repeated, and one that is no longer needed is cancelled.
 
+mod pages;
+
 use std::time::Duration;
 
+use splitpass_protocol::cluster::UpdatesRequest;
 use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::message::{Reply, Request};
 use splitpass_protocol::transport::{RequestBody, RequestId};
 use splitpass_protocol::{NodeId, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
+use self::pages::Pages;
 use super::{Driver, build_packet, list_carriers};
 use crate::delivery::timers::{REQUEST_TIMEOUT, scale};
 use crate::delivery::{Mode, RequestKind};
@@ -50,6 +54,8 @@ struct Download {
     start_time: Duration,
     /// `None` for a probe, and once no response is expected.
     permit: Option<DownloadPermit>,
+    /// Present while it fetches only the missing updates.
+    pages: Option<Pages>,
 }
 
 /// The nodes of one operator that are still to be probed.
@@ -73,7 +79,7 @@ impl Driver {
         let is_same = |it: &Download| (it.target.0, it.kind) == (target.0, kind);
         self.cancel_downloads(|it| is_same(it) && it.id.is_some() && it.permit.is_none());
         let (start_time, permit) = (Duration::ZERO, Some(permit));
-        let download = Download { kind, target, id: None, start_time, permit };
+        let download = Download { kind, target, id: None, start_time, permit, pages: None };
         // A queued download keeps its position, or the repetitions of stalled ones would precede it.
         match self.downloads.entries.iter_mut().find(|it| is_same(it) && it.id.is_none()) {
             Some(entry) => *entry = download,
@@ -147,7 +153,9 @@ impl Driver {
         let mut failed_probes = Vec::new();
         for download in &mut self.downloads.entries {
             let delivery = &self.scheduler.deliveries[download.target.0.to_offset()];
-            if download.id.is_some_and(|id| !delivery.expects_response(id)) {
+            if download.pages.is_none()
+                && download.id.is_some_and(|id| !delivery.expects_response(id))
+            {
                 download.permit = None;
                 failed_probes.extend(download.id.filter(|_| download.kind == DownloadKind::Probe));
             }
@@ -158,7 +166,9 @@ impl Driver {
         }
         let next_time = self.start_queued_downloads(operation, now);
         match self.scheduler.conditions.mode {
-            Mode::Blocked => next_time.min(self.send_probes(operation, now)),
+            Mode::Blocked => next_time
+                .min(self.send_probes(operation, now))
+                .min(self.expire_pages(operation, now)),
             _ => next_time,
         }
     }
@@ -193,18 +203,25 @@ impl Driver {
                 next_time = next_time.min(time);
                 continue;
             }
-            let id = match kind {
-                DownloadKind::Sealed => {
-                    let request = encode(&Request::GetCluster);
-                    self.send(operation, (target.0, None), &request, RequestKind::Document)
-                }
-                _ => Some(self.send_unsealed_request(operation, target)),
-            };
-            let download = &mut self.downloads.entries[index];
-            download.start_time = id.map_or(Duration::MAX, |_| now);
-            download.id = id;
+            if !self.start_pages(operation, index) {
+                self.request_whole_document(operation, index);
+            }
         }
         next_time
+    }
+
+    fn request_whole_document(&mut self, operation: &Operation, index: usize) {
+        let Download { kind, target, .. } = self.downloads.entries[index];
+        let id = match kind {
+            DownloadKind::Sealed => {
+                let request = encode(&Request::GetCluster);
+                self.send(operation, (target.0, None), &request, RequestKind::Download)
+            }
+            _ => Some(self.send_unsealed_request(operation, target, None)),
+        };
+        let download = &mut self.downloads.entries[index];
+        download.start_time = id.map_or(Duration::MAX, |_| operation.get_monotonic_time());
+        download.id = id;
     }
 
     fn send_probes(&mut self, operation: &Operation, now: Duration) -> Duration {
@@ -223,7 +240,8 @@ impl Driver {
             };
             if !self.downloads.entries.iter().any(is_running) {
                 let id = self.send_probe(operation, target);
-                let download = Download { kind, target, id, start_time: now, permit: None };
+                let download =
+                    Download { kind, target, id, start_time: now, permit: None, pages: None };
                 self.downloads.entries.push(download);
             }
         }
@@ -237,23 +255,20 @@ impl Driver {
         target @ (operator, node): (OperatorIndex, NodeId),
     ) -> Option<RequestId> {
         if !matches!(list_carriers(operation, self.socket.has_datagrams()), [false, true, _]) {
-            return Some(self.send_unsealed_request(operation, target));
+            return Some(self.send_unsealed_request(operation, target, None));
         }
         let request = encode(&Request::GetStatus);
-        let id = self.send(operation, (operator, Some(node)), &request, RequestKind::Document)?;
-        self.scheduler.deliveries[operator.to_offset()].mark_probe(id);
-        Some(id)
+        self.send(operation, (operator, Some(node)), &request, RequestKind::Probe)
     }
 
-    /// Returns whether `id` is a probe, and then handles its `reply`. A node that names a known
-    /// document shows that the silent owner is slow or down, and not removed.
+    /// A node that names a known document shows that the silent owner is slow or down, and not removed.
     pub(super) fn handle_probe_reply(
         &mut self,
         operation: &Operation,
         id: RequestId,
         reply: &[u8],
-    ) -> bool {
-        let Some(index) = self.find_probe(id) else { return false };
+    ) {
+        let Some(index) = self.find_probe(id) else { return };
         let (operator, _) = self.downloads.entries[index].target;
         let is_new =
             |it: Reply| !operation.client.shared.has_document(operator, &it.cluster_digest);
@@ -265,18 +280,16 @@ impl Driver {
         // That node's copy may lag, so a later search asks another.
         self.downloads.search_times[operator.to_offset()] =
             operation.get_monotonic_time() + operation.client.config.timeout / 3;
-        true
     }
 
-    /// Returns whether `id` is a sealed probe, and then asks its node for the document instead.
-    pub(super) fn replace_probe(&mut self, operation: &Operation, id: RequestId) -> bool {
-        let Some(index) = self.find_probe(id) else { return false };
-        let target = self.downloads.entries[index].target;
-        if !self.scheduler.deliveries[target.0.to_offset()].is_download(id) {
-            self.scheduler.deliveries[target.0.to_offset()].cancel_request(id);
-            self.downloads.entries[index].id = Some(self.send_unsealed_request(operation, target));
+    /// Asks the node of the sealed probe `id` for its document.
+    pub(super) fn replace_probe(&mut self, operation: &Operation, id: RequestId) {
+        let Some(index) = self.find_probe(id) else { return };
+        self.scheduler.deliveries[self.downloads.entries[index].target.0.to_offset()]
+            .cancel_request(id);
+        if !self.start_pages(operation, index) {
+            self.request_whole_document(operation, index);
         }
-        true
     }
 
     fn find_probe(&self, id: RequestId) -> Option<usize> {
@@ -286,18 +299,28 @@ impl Driver {
             .position(|it| (it.kind, it.id) == (DownloadKind::Probe, Some(id)))
     }
 
+    /// Asks for `page`, or else for the whole document.
     fn send_unsealed_request(
         &mut self,
         operation: &Operation,
         target: (OperatorIndex, NodeId),
+        page: Option<UpdatesRequest>,
     ) -> RequestId {
         let id =
             RequestId { channel: operation.client.shared.platform.generate_bytes(), counter: 0 };
-        let packet = Some(build_packet(target, RequestBody::GetCluster(id)));
+        let (kind, body) = match page {
+            Some(page) => (RequestKind::Page, RequestBody::GetClusterUpdates(id, page)),
+            None => (RequestKind::Download, RequestBody::GetCluster(id)),
+        };
         let (now, conditions) = (operation.get_monotonic_time(), &self.scheduler.conditions);
         let delivery = &mut self.scheduler.deliveries[target.0.to_offset()];
-        delivery.submit_request(now, RequestKind::Document, packet, true, conditions);
-        delivery.mark_download(id);
+        delivery.submit_request(
+            now,
+            kind,
+            Some(build_packet(target, body)),
+            page.is_none(),
+            conditions,
+        );
         id
     }
 
@@ -307,7 +330,9 @@ impl Driver {
         self.downloads.entries.retain(|download| {
             let is_cancelled = predicate(download);
             if let Some(id) = download.id.filter(|_| is_cancelled) {
-                deliveries[download.target.0.to_offset()].cancel_request(id);
+                let delivery = &mut deliveries[download.target.0.to_offset()];
+                delivery.cancel_request(id);
+                download.pages.iter().for_each(|pages| pages.cancel_requests(delivery));
                 self.posts.retain(|post| {
                     post.requests.iter().any(|(operator, id)| {
                         !post.has_only_downloads

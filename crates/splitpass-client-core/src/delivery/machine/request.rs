@@ -13,8 +13,24 @@ pub enum RequestKind {
     Awaited,
     /// Is retransmitted until the next [`Self::Awaited`] request, which it must not overtake.
     Notification,
-    /// Asks for `cluster.json` beside the other requests.
-    Document,
+    /// Asks for `cluster.json`, of which a slow link cannot carry several copies.
+    Download,
+    /// Asks for a page of the updates of `cluster.json`. It never opens a connection to the node.
+    Page,
+    /// Goes to a node that may have replaced the account's owner, and so says nothing about that one.
+    Probe,
+}
+
+impl RequestKind {
+    /// Returns whether it runs beside the operation's own requests, to update `cluster.json`.
+    pub fn is_for_document(self) -> bool {
+        !matches!(self, Self::Awaited | Self::Notification)
+    }
+
+    /// Returns whether its replies and its silence leave the route to the operator unchanged.
+    pub(super) fn is_passive(self) -> bool {
+        matches!(self, Self::Page | Self::Probe)
+    }
 }
 
 pub(super) struct Request {
@@ -22,12 +38,8 @@ pub(super) struct Request {
     pub packet: RequestPacket,
     /// Whether the request or its reply does not fit a datagram.
     pub is_large: bool,
-    /// Whether its reply is `cluster.json`, of which a slow link cannot carry several copies.
-    pub is_download: bool,
     /// A write as two requests, which replace `packet` on every carrier but HTTPS.
     pub halves: Option<Box<[RequestPacket; 2]>>,
-    /// Whether it goes to another node than the account's owner, and so says nothing about that one.
-    pub is_probe: bool,
     pub is_superseded: bool,
     pub submit_time: Duration,
     pub schedules: PerCarrier<Schedule>,
@@ -68,6 +80,6 @@ impl Request {
     }
 
     pub fn is_sealed_download(&self) -> bool {
-        self.is_download && matches!(self.packet.body, RequestBody::Sealed(_))
+        self.kind == RequestKind::Download && matches!(self.packet.body, RequestBody::Sealed(_))
     }
 }

@@ -43,7 +43,7 @@ impl Delivery {
         self.select_carrier(request).is_some_and(|carrier| {
             self.iter_carriers(request).find(|next| *next > carrier) == Some(Https)
                 && request.schedules[carrier as usize].state != State::Failed
-                && !request.is_download
+                && request.kind != RequestKind::Download
                 && (carrier == Datagram && conditions.has_datagram_path
                     || conditions.has_relay_reply && self.reply_carrier.is_none())
         })
@@ -73,7 +73,9 @@ impl Delivery {
         let is_shed = conditions.is_congested
             || self.silence.is_shed.contains(&true) && conditions.reply_count < THRESHOLD;
         let requests = self.requests.iter().filter(|it| {
-            !it.is_superseded && !it.is_probe && !self.is_connection_rationed(it, conditions)
+            !it.is_superseded
+                && !it.kind.is_passive()
+                && !self.is_connection_rationed(it, conditions)
         });
         let fallbacks =
             requests.filter(|_| conditions.mode == Mode::Blocked).filter_map(|request| {
@@ -141,21 +143,34 @@ impl Delivery {
         let timeout_count = self.pending.map_or(0, |pending| pending.timeout_count);
         let mut timeout = self.get_timeout(carrier, conditions);
         let [relay, _, https] = request.schedules;
+        // A connection during congestion excludes no operator, so another one follows it.
+        let connection_time = (self.silence.connection)
+            .filter(|_| is_congested || self.silence.last_carrier_time.is_some())
+            .and_then(|(node, time)| (node == request.packet.node).then_some(time));
         match (carrier, state) {
             (_, State::Stopped) | (Https, State::Sent) => return None,
             (Datagram, State::Sent) if conditions.sends_datagrams_once => return None,
             // Only a failed connection suggests that the owner is gone, and that UDP hides it.
-            (Https, _) if request.is_probe => {
+            (Https, _) if request.kind == RequestKind::Probe => {
                 let is_needed = !conditions.has_datagram_path || self.silence.has_connection_failed;
                 return (is_needed && count == 0).then_some(Duration::ZERO);
             }
-            (Datagram, State::Sent) if request.is_probe => {
+            (Datagram, State::Sent) if request.kind == RequestKind::Probe => {
                 return (count < 2).then_some(last_time + CONNECTION_DELAY);
             }
-            (Relay, _) if request.is_download && relay.is_in_flight => return None,
+            (Https, _) if request.kind == RequestKind::Page => return None,
+            // The next round may be about to leave, and would need a second connection.
+            (Relay, State::Due | State::Late) if request.kind == RequestKind::Page => {
+                let is_held = conditions.mode == Mode::Idle && !conditions.has_relay_request;
+                let delay = if is_held { STRAGGLER_DELAY } else { Duration::ZERO };
+                return Some(last_time.max(request.submit_time) + delay);
+            }
+            (Relay, _) if request.kind == RequestKind::Download && relay.is_in_flight => {
+                return None;
+            }
             // One copy runs at a time, and the first avoids a relay that may have stopped.
             (Relay, State::Due)
-                if request.is_download
+                if request.kind == RequestKind::Download
                     && self.has_direct_packet
                     && self.select_carrier(request) == Some(Https)
                     && (https.state == State::Due || https.is_in_flight) =>
@@ -163,7 +178,7 @@ impl Delivery {
                 let start_time = https.last_time.max(request.submit_time);
                 return Some(start_time + conditions.get_download_delay());
             }
-            (Https, State::Due) if request.is_download && relay.is_in_flight => {
+            (Https, State::Due) if request.kind == RequestKind::Download && relay.is_in_flight => {
                 return Some(relay.last_time + conditions.get_download_delay());
             }
             // TCP retransmits by itself, so a silent connection is not replaced.
@@ -171,8 +186,7 @@ impl Delivery {
                 if conditions.has_datagram_path
                     && request.fits_datagrams()
                     && !self.route.needs_connection()
-                    && let Some((_, time)) =
-                        self.silence.connection.filter(|it| it.0 == request.packet.node) =>
+                    && let Some(time) = connection_time =>
             {
                 let has_ended =
                     self.silence.has_connection_failed || self.silence.is_shed[Https as usize];
@@ -183,8 +197,7 @@ impl Delivery {
                 if (is_congested || self.silence.is_shed[Relay as usize])
                     && !conditions.has_connected
                     && !request.is_large
-                    && let Some((_, time)) =
-                        self.silence.connection.filter(|it| it.0 == request.packet.node) =>
+                    && let Some(time) = connection_time =>
             {
                 let interval =
                     OVERLOAD_CONNECTION_DELAY * (2 << u32::from(conditions.is_overloaded));

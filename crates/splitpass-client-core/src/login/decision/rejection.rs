@@ -112,7 +112,7 @@ pub(in crate::login) fn select_connection_policy(
     let Some(rejection) = state.rejection else { return ConnectionPolicy::Quorum };
     let needs_connection =
         |index| has_outage(state, index) && get_outage_time(state, index, rejection).is_none();
-    let last_time = rejection.deadline.saturating_sub(REQUEST_TIMEOUT.max(timeout / 3));
+    let last_time = rejection.deadline.saturating_sub(REQUEST_TIMEOUT.max(timeout / 5));
     ConnectionPolicy::From(if (state.contacted - rejection.members).iter().any(needs_connection) {
         Duration::ZERO
     } else if !rejection.is_consistent || state.requires_all_answers {

@@ -54,7 +54,7 @@ fn first_login_of_a_verifier_needs_no_operator_within_its_lease() {
         let fixture = Fixture::new(2);
         if is_cut_off {
             fixture.delay_requests(|operator, request| match request {
-                Request::GetCluster if operator <= 3 => NEVER,
+                Request::GetCluster | Request::GetClusterUpdates(_) if operator <= 3 => NEVER,
                 _ => Duration::ZERO,
             });
         }
@@ -72,7 +72,7 @@ fn first_login_of_a_verifier_needs_no_operator_within_its_lease() {
 fn verifier_that_is_cut_off_accepts_a_login_only_within_its_lease() {
     let fixture = Fixture::new(6);
     fixture.delay_requests(|_, request| {
-        let is_update = matches!(request, Request::GetCluster | Request::GetStatus);
+        let is_update = is_download(request) || *request == Request::GetStatus;
         delay_if(is_update || matches!(request, Request::CheckSession(_)), NEVER)
     });
     let verifier = create_verifier(&fixture);
@@ -185,7 +185,7 @@ fn verifier_without_three_answers_for_two_minutes_accepts_no_token() {
     let verifier = create_verifier(&fixture);
     verify_request(&fixture, &verifier, &log_in_for(&fixture, &verifier)).unwrap();
     fixture.delay_requests(|operator, request| {
-        let is_update = matches!(request, Request::GetCluster | Request::GetStatus);
+        let is_update = is_download(request) || *request == Request::GetStatus;
         delay_if(operator <= 3 && is_update, NEVER)
     });
     fixture.advance_time(MAX_CLUSTER_AGE / 2);

@@ -10,7 +10,7 @@ use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::account::{WriteKind, WriteValue};
 use splitpass_protocol::cluster::{EpochKeys, OperatorChange, SignedUpdate};
 use splitpass_protocol::message::Purpose;
-use splitpass_protocol::transport::{ReplyBody, ReplyPacket};
+use splitpass_protocol::transport::ReplyPacket;
 use splitpass_sim::guesser::Guesser;
 use splitpass_sim::hooks::{HookedPlatform, PlatformHooks, StretchFuture};
 use splitpass_sim::malicious::{Behavior, Coalition};
@@ -54,8 +54,7 @@ fn login_that_ends_before_the_new_cluster_json_arrives_refreshes_the_credential(
     let fixture = Fixture::new(0);
     let [_, activated, _] = fixture.prepare_rotation(OperatorIndex::ALL[4]);
     fixture.publish_cluster(activated);
-    fixture
-        .delay_requests(|_, request| delay_if(matches!(request, Request::GetCluster), SECOND / 2));
+    fixture.delay_requests(|_, request| delay_if(is_download(request), SECOND / 2));
     fixture.log_in_with_known_application_key().unwrap();
     assert_eq!(fixture.client.get_cluster().get_key_epochs(), [0; 5]);
     fixture.block_on(fixture.client.wait_until_idle());
@@ -90,12 +89,9 @@ fn change_that_deals_again_searches_the_subsets_only_once() {
     let change = OperatorChange::PutNodes(Vec::new());
     fixture.publish_cluster(rotated.change_own_entry(&fixture.get_keys(operator), change).unwrap());
     fixture.network.set_packet_interceptor(move |network, transmission| {
-        let document = encode(rotated.get_document());
-        let edit_reply = |mut reply: Option<ReplyPacket>| {
-            if let Some(ReplyPacket { body: ReplyBody::Cluster(bytes), .. }) = &mut reply {
-                *bytes = document;
-            }
-            reply
+        let body = transmission.packet.body.answer_unsealed(&rotated);
+        let edit_reply = |reply: Option<ReplyPacket>| {
+            reply.map(|reply| ReplyPacket { body: body.unwrap_or(reply.body), ..reply })
         };
         network.transmit_packet(transmission).map_ok(edit_reply).boxed()
     });
@@ -211,7 +207,7 @@ fn verifier_accepts_new_keys_after_an_update() {
 
 #[test]
 fn two_operators_cannot_substitute_a_third_operators_keys_or_cause_repeated_downloads() {
-    let fixture = Fixture::new(3);
+    let fixture = Fixture::without_pages(3);
     let (cluster, victim) = (fixture.get_cluster(), get_name(3).operator);
     let keys = fixture.scheduler.sample(EpochKeys::generate).build_public_keys(vec![9]);
     let update = cluster.propose_operator_change(victim, OperatorChange::AddKeys(keys));

@@ -92,7 +92,9 @@ fn outdated_client_uses_no_signature_under_a_key_that_its_owner_has_retired() {
     let scheduler = Arc::clone(&fixture.scheduler);
     fixture.network.set_interceptor(move |network, call| {
         let delay = match (call.source, decode(&call.request)) {
-            (Host::Node(_), _) | (_, Ok(Request::GetCluster)) => NEVER,
+            (Host::Node(_), _) | (_, Ok(Request::GetCluster | Request::GetClusterUpdates(_))) => {
+                NEVER
+            }
             _ => delay_if(call.destination.operator != liar, ROUND_TRIP / 4),
         };
         let network = Arc::clone(network);
@@ -105,7 +107,7 @@ fn outdated_client_uses_no_signature_under_a_key_that_its_owner_has_retired() {
 
 #[test]
 fn verifier_accepts_a_new_key_that_only_one_operator_shows_it() {
-    let fixture = Fixture::new(4);
+    let fixture = Fixture::without_pages(4);
     let verifier_client = fixture.create_client();
     let genesis = fixture.get_cluster();
     fixture.rotate_keys();

@@ -51,6 +51,8 @@ struct Fixture {
     client: Client,
     /// The clients' requests since the last [`Self::intercept`].
     requests: Arc<Mutex<Vec<(NodeName, Request)>>>,
+    /// Whether the interceptors claim that the updates of `cluster.json` exceed the pages.
+    refuses_pages: bool,
 }
 
 impl std::ops::Deref for Fixture {
@@ -66,6 +68,13 @@ impl Fixture {
         Self::with_config(seed, SimulationConfig::default())
     }
 
+    /// Returns a fixture whose clients can fetch `cluster.json` only whole, once it intercepts packets.
+    fn without_pages(seed: u64) -> Self {
+        let fixture = Self { refuses_pages: true, ..Self::new(seed) };
+        fixture.edit_replies(|_, _| {});
+        fixture
+    }
+
     fn with_config(seed: u64, config: SimulationConfig) -> Self {
         let simulation = Simulation::with_config(seed, config);
         let (minimum_delay, maximum_delay) = (ROUND_TRIP / 2, ROUND_TRIP / 2);
@@ -73,7 +82,7 @@ impl Fixture {
         simulation.network.set_conditions(conditions);
         let client = simulation.create_client();
         simulation.block_on(client.register(USERNAME, PASSWORD, Default::default())).unwrap();
-        let fixture = Self { simulation, client, requests: Arc::default() };
+        let fixture = Self { simulation, client, requests: Arc::default(), refuses_pages: false };
         // A node that has just started delays changes.
         fixture.advance_time(LEASE_DURATION);
         fixture.intercept(|_, _| Duration::ZERO, |_, _| {});
@@ -89,7 +98,7 @@ impl Fixture {
     ) {
         self.requests.lock().clear();
         let (requests, scheduler) = (Arc::clone(&self.requests), Arc::clone(&self.scheduler));
-        let edit_reply = Arc::new(edit_reply);
+        let (edit_reply, refuses_pages) = (Arc::new(edit_reply), self.refuses_pages);
         self.network.set_interceptor(move |network, call| {
             if call.source != Host::Client {
                 return network.transmit(call);
@@ -100,7 +109,10 @@ impl Fixture {
             requests.lock().push((call.destination, request));
             let (network, edit_reply) = (Arc::clone(network), Arc::clone(&edit_reply));
             let response = delay.then(move |()| network.transmit(call)).map_ok(move |bytes| {
-                let mut reply = decode(&bytes).unwrap();
+                let mut reply: Reply = decode(&bytes).unwrap();
+                if let Ok(Response::ClusterUpdates(page)) = &mut reply.result {
+                    page.take_if(|_| refuses_pages);
+                }
                 edit_reply(operator, &mut reply);
                 encode(&reply)
             });
@@ -183,6 +195,10 @@ impl Fixture {
 
 fn delay_if(condition: bool, delay: Duration) -> Duration {
     if condition { delay } else { Duration::ZERO }
+}
+
+fn is_download(request: &Request) -> bool {
+    matches!(request, Request::GetCluster | Request::GetClusterUpdates(_))
 }
 
 fn is_finish(request: &Request) -> bool {

@@ -92,7 +92,7 @@ fn login_uses_an_application_key_that_was_added_or_replaced_since_its_cluster_js
             settings.applications.insert(audience.to_owned(), key.get_public_key());
         }));
         // The document arrives after the signatures.
-        fixture.delay_requests(|_, request| delay_if(*request == Request::GetCluster, SECOND / 2));
+        fixture.delay_requests(|_, request| delay_if(is_download(request), SECOND / 2));
         let request = SessionRequest { audience: audience.to_owned(), ..Default::default() };
         let login = fixture.client.login(USERNAME, PASSWORD, &request, Default::default());
         verify_session(&fixture, &fixture.block_on(login).unwrap(), audience, &key);
@@ -111,7 +111,7 @@ fn login_that_cannot_download_cluster_json_uses_the_current_application_key() {
                 settings.applications.insert(audience.to_owned(), key.get_public_key());
             }
         }));
-        fixture.delay_requests(|_, request| delay_if(*request == Request::GetCluster, NEVER));
+        fixture.delay_requests(|_, request| delay_if(is_download(request), NEVER));
         let audience = audience.unwrap_or(Settings::DEFAULT_AUDIENCE);
         let request = SessionRequest { audience: audience.to_owned(), ..Default::default() };
         let login = fixture.client.login(USERNAME, PASSWORD, &request, Default::default());
@@ -129,7 +129,7 @@ fn login_takes_the_application_key_from_cluster_json_unless_three_operators_name
             settings.applications.insert(audience.to_owned(), key.get_public_key());
         }));
         fixture.intercept(
-            |_, request| delay_if(*request == Request::GetCluster, SECOND / 2),
+            |_, request| delay_if(is_download(request), SECOND / 2),
             move |operator, reply| match &mut reply.result {
                 Ok(Response::ApplicationKey(named)) if operator <= 2 => {
                     *named = Some(false_key.get_public_key());

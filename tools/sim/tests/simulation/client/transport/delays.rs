@@ -109,7 +109,7 @@ fn adopted_update_ends_the_backoff() {
         let end_time = scheduler.get_elapsed_time() + delay;
         fixture.delay_requests(move |_, request| {
             let remaining = end_time.saturating_sub(scheduler.get_elapsed_time());
-            delay_if(matches!(request, Request::GetCluster), remaining)
+            delay_if(is_download(request), remaining)
         });
         let (result, duration) = fixture.log_in_with(&client, PASSWORD, None);
         assert!(result.is_ok() && duration < delay + 6 * ROUND_TRIP, "seed {seed}: {duration:?}");

@@ -1,4 +1,4 @@
-//! Downloads of `cluster.json` over slow links, and from operators that never complete them.
+//! Whole downloads of `cluster.json` over slow links, and from operators that never complete them.
 
 use std::sync::Weak;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -97,7 +97,7 @@ fn login_and_update_succeed_if_one_download_takes_half_of_the_timeout() {
     for (is_retired, udp, is_login) in
         itertools::iproduct!([true, false], [Udp::Open, Udp::Absent], [true, false])
     {
-        let fixture = Fixture::new(9);
+        let fixture = Fixture::without_pages(9);
         let (client, link) = create_monitored_client(&fixture, udp);
         if is_retired {
             fixture.rotate_keys()
@@ -118,7 +118,7 @@ fn login_and_update_succeed_if_one_download_takes_half_of_the_timeout() {
 
 /// Logs in with retired keys, on a link where one download takes `transfer_duration`.
 fn log_in_with_slow_download(transfer_duration: Duration) {
-    let fixture = Fixture::new(9);
+    let fixture = Fixture::without_pages(9);
     let (client, link) = create_monitored_client(&fixture, Udp::Open);
     fixture.rotate_keys();
     let download_count = share_link(&fixture, link, move |_| transfer_duration);
@@ -144,7 +144,7 @@ fn known_issue_login_succeeds_if_one_download_outlasts_the_timeout() {
 #[test]
 fn two_fast_operators_that_never_complete_their_downloads_stop_no_login() {
     for is_retired in [true, false] {
-        let fixture = Fixture::new(10);
+        let fixture = Fixture::without_pages(10);
         let (client, link) = create_monitored_client(&fixture, Udp::Open);
         if is_retired {
             fixture.rotate_keys()
@@ -159,7 +159,7 @@ fn two_fast_operators_that_never_complete_their_downloads_stop_no_login() {
 
 #[test]
 fn update_cluster_downloads_nothing_if_the_document_is_current() {
-    let fixture = Fixture::new(11);
+    let fixture = Fixture::without_pages(11);
     let client = fixture.create_routed_client(Udp::Open, None);
     let download_count = limit_bandwidth(&fixture, TIME_SLICE);
     fixture.block_on(client.update_cluster()).unwrap();
@@ -169,7 +169,7 @@ fn update_cluster_downloads_nothing_if_the_document_is_current() {
 
 #[test]
 fn update_cluster_uses_its_whole_timeout() {
-    let fixture = Fixture::new(1);
+    let fixture = Fixture::without_pages(1);
     let client = fixture.create_client();
     fixture.rotate_keys();
     fixture.set_round_trips([1800; 5]);
@@ -189,7 +189,7 @@ fn update_cluster_uses_its_whole_timeout() {
 
 #[test]
 fn update_cluster_does_not_repeat_a_slow_download() {
-    let fixture = Fixture::new(2);
+    let fixture = Fixture::without_pages(2);
     let client = fixture.create_routed_client(Udp::Open, None);
     fixture.publish_cluster(fixture.prepare_rotation(OperatorIndex::ALL[0])[0].clone());
     let download_count = limit_bandwidth(&fixture, 900 * MILLISECOND);
@@ -201,7 +201,7 @@ fn update_cluster_does_not_repeat_a_slow_download() {
 #[test]
 fn login_with_retired_keys_succeeds_if_one_download_takes_a_quarter_of_the_timeout() {
     for (seed, udp) in (3..).zip([Udp::Open, Udp::Absent]) {
-        let fixture = Fixture::new(seed);
+        let fixture = Fixture::without_pages(seed);
         let client = fixture.create_routed_client(udp, None);
         fixture.rotate_keys();
         limit_bandwidth(&fixture, TIMEOUT / 4);
@@ -212,7 +212,7 @@ fn login_with_retired_keys_succeeds_if_one_download_takes_a_quarter_of_the_timeo
 
 #[test]
 fn login_with_retired_keys_downloads_one_copy_on_a_fast_link() {
-    let fixture = Fixture::new(5);
+    let fixture = Fixture::without_pages(5);
     let client = fixture.create_routed_client(Udp::Open, None);
     fixture.rotate_keys();
     let download_count = limit_bandwidth(&fixture, 100 * MILLISECOND);
@@ -222,7 +222,7 @@ fn login_with_retired_keys_downloads_one_copy_on_a_fast_link() {
 
 #[test]
 fn two_fast_operators_that_stall_their_downloads_stop_no_login() {
-    let fixture = Fixture::new(6);
+    let fixture = Fixture::without_pages(6);
     let client = fixture.create_routed_client(Udp::Open, None);
     fixture.rotate_keys();
     fixture.set_round_trips([10, 10, 100, 100, 100]);
@@ -235,7 +235,7 @@ fn two_fast_operators_that_stall_their_downloads_stop_no_login() {
 }
 
 /// Activates new keys at every operator, and keeps the previous ones valid.
-fn activate_keys(fixture: &Fixture) {
+pub(super) fn activate_keys(fixture: &Fixture) {
     for operator in OperatorIndex::ALL {
         let [added, activated, _] = fixture.prepare_rotation(operator);
         fixture.publish_cluster(added);
@@ -246,7 +246,7 @@ fn activate_keys(fixture: &Fixture) {
 /// A node ignores a request that four later ones on its channel have overtaken.
 #[test]
 fn login_retries_do_not_invalidate_a_download_whose_connection_is_slow() {
-    let fixture = Fixture::new(7);
+    let fixture = Fixture::without_pages(7);
     let client = fixture.create_routed_client(Udp::Open, None);
     activate_keys(&fixture);
     let scheduler = Arc::clone(&fixture.scheduler);
@@ -260,7 +260,7 @@ fn login_retries_do_not_invalidate_a_download_whose_connection_is_slow() {
 
 #[test]
 fn relay_that_sheds_only_downloads_delays_a_change_by_less_than_two_seconds() {
-    let fixture = Fixture::new(8);
+    let fixture = Fixture::without_pages(8);
     let client = fixture.create_routed_client(Udp::Open, Some(RelayBehavior::Honest));
     let (operator, change) = (OperatorIndex::ALL[0], OperatorChange::PutNodes(Vec::new()));
     let cluster = fixture.get_cluster().change_own_entry(&fixture.get_keys(operator), change);

@@ -284,7 +284,7 @@ fn unsealed_document_routes_but_only_three_sealed_replies_confirm_it() {
 
 #[test]
 fn unsealed_document_that_does_not_chain_changes_no_key() {
-    let fixture = Fixture::new(6);
+    let fixture = Fixture::without_pages(6);
     let other = Simulation::new(7);
     other.rotate_keys();
     let mut document = other.get_cluster().get_document().clone();
@@ -305,4 +305,21 @@ fn unsealed_document_that_does_not_chain_changes_no_key() {
         _ => None,
     });
     assert_eq!(key_epochs.unique().collect_vec(), [Some(0), None]);
+}
+
+#[test]
+fn wrong_password_is_rejected_beside_two_stopped_operators_although_a_relay_claims_shedding() {
+    for (seed, delay_ms) in (0..10).cartesian_product([0, 2100, 4100, 6100]) {
+        let fixture = Fixture::new(seed);
+        [1, 3].into_iter().for_each(|operator| fixture.crash(get_name(operator)));
+        let (scheduler, start_time) =
+            (Arc::clone(&fixture.scheduler), fixture.scheduler.get_elapsed_time());
+        fixture.delay_requests(move |_, _| {
+            (start_time + delay_ms * MILLISECOND).saturating_sub(scheduler.get_elapsed_time())
+        });
+        let relay = Some(RelayBehavior::FalseHint(Hint::Overloaded));
+        let client = fixture.create_routed_client(Udp::Absent, relay);
+        let error = fixture.log_in_with(&client, "wrong", None).0.unwrap_err();
+        assert_eq!(error, ClientError::InvalidCredentials, "seed {seed}, {delay_ms} ms");
+    }
 }

@@ -4,6 +4,7 @@ mod delays;
 mod downloads;
 mod forward_secrecy;
 mod hints;
+mod pages;
 mod relays;
 mod replays;
 mod routes;
@@ -63,10 +64,16 @@ impl Fixture {
         transmit: impl Fn(&Arc<Network>, Transmission) -> PacketFuture + Send + Sync + 'static,
     ) -> Capture {
         let (capture, scheduler) = (Capture::default(), Arc::clone(&self.scheduler));
-        let packets = Arc::clone(&capture.0);
+        let (packets, refuses_pages) = (Arc::clone(&capture.0), self.refuses_pages);
         self.network.set_packet_interceptor(move |network, transmission| {
             packets.lock().push((scheduler.get_elapsed_time(), transmission.clone()));
-            transmit(network, transmission)
+            match transmission.packet.body {
+                RequestBody::GetClusterUpdates(id, _) if refuses_pages => {
+                    ready(Ok(Some(ReplyPacket { id, body: ReplyBody::ClusterUpdates(None) })))
+                        .boxed()
+                }
+                _ => transmit(network, transmission),
+            }
         });
         capture
     }

@@ -14,7 +14,7 @@ fn report_vanished_document(fixture: &Fixture) -> Arc<AtomicBool> {
     let is_active = Arc::new(AtomicBool::new(true));
     let is_reported = Arc::clone(&is_active);
     fixture.intercept(
-        |_, request| delay_if(*request == Request::GetCluster, NEVER),
+        |_, request| delay_if(is_download(request), NEVER),
         move |_, reply| {
             if is_reported.load(Ordering::Relaxed)
                 && matches!(reply.result, Ok(Response::Authorize { .. }))
@@ -26,7 +26,7 @@ fn report_vanished_document(fixture: &Fixture) -> Arc<AtomicBool> {
     is_active
 }
 
-fn publish_update(fixture: &Fixture) {
+pub(super) fn publish_update(fixture: &Fixture) {
     let (operator, change) = (OperatorIndex::ALL[0], OperatorChange::PutNodes(Vec::new()));
     let cluster = fixture.get_cluster().change_own_entry(&fixture.get_keys(operator), change);
     fixture.publish_cluster(cluster.unwrap());
@@ -58,7 +58,7 @@ fn write_takes_the_keys_of_a_rotation_during_its_wait() {
 #[test]
 fn status_requests_of_a_waiting_write_do_not_restart_a_slow_download() {
     for udp in [Udp::Open, Udp::Absent] {
-        let fixture = Fixture::new(3);
+        let fixture = Fixture::without_pages(3);
         let (client, link) = create_monitored_client(&fixture, udp);
         publish_update(&fixture);
         share_link(&fixture, link, |_| 4 * SECOND);
