@@ -2,7 +2,7 @@
 
 use super::*;
 
-const ACCOUNT_COUNT: u64 = 160;
+const ACCOUNT_COUNT: u64 = 640;
 
 /// Returns how long operator 1 takes to adopt the records that it missed.
 fn measure_catch_up(is_backlogged: impl Fn(u8) -> bool) -> Duration {
@@ -30,7 +30,7 @@ fn measure_catch_up(is_backlogged: impl Fn(u8) -> bool) -> Duration {
 #[test]
 fn a_catch_up_pauses_at_either_end_that_has_a_backlog_and_finishes() {
     let idle_duration = measure_catch_up(|_| false);
-    // Twenty chunks are adopted, and two are read.
+    // Twenty chunks are adopted, and at least two are read.
     assert!(measure_catch_up(|it| it == 1) >= idle_duration + 300 * PASS_DURATION);
     assert!(measure_catch_up(|it| it != 1) >= idle_duration + 30 * PASS_DURATION);
 }
