@@ -43,7 +43,7 @@ pub(crate) enum RequestKind {
 }
 
 /// What became of a client's TCP connection.
-#[derive(Clone, Copy, Debug, IntoStaticStr)]
+#[derive(Clone, Copy, Debug, IntoStaticStr, VariantArray)]
 #[strum(serialize_all = "snake_case")]
 pub(crate) enum ConnectionResult {
     Established,
@@ -70,12 +70,16 @@ impl Default for Metrics {
             let results = PacketResult::VARIANTS.iter();
             results.map(|result| packets.get_or_create_owned(&labels(result))).collect()
         });
+        let connections = Family::<_, Counter>::default();
+        for result in ConnectionResult::VARIANTS {
+            connections.get_or_create_owned(&[("result", result.into())]);
+        }
         Self {
             packets,
             packet_counters,
             requests: Family::default(),
             request_durations: Family::new_with_constructor(|| Histogram::new(DURATION_BUCKETS_S)),
-            connections: Family::default(),
+            connections,
             link_messages: Family::default(),
             capped_relay_packets: Counter::default(),
             dropped_datagrams: Counter::default(),
