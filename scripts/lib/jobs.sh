@@ -36,10 +36,13 @@ wait_for_jobs() {
     done
 }
 
-# Usage: run_job NAME COMMAND...
-run_job() {
+# Usage: queue_job NAME COMMAND...
+# Starts a job that depends on real time, as soon as it can have eight cores to itself or is the only job.
+queue_job() {
+    local core_count job_count
+    core_count=$(getconf _NPROCESSORS_ONLN)
+    while job_count=$(jobs -rp | wc -l) && ((job_count > 0 && 8 * (job_count + 1) > core_count)); do sleep 1; done
     start_job "$@"
-    wait_for_jobs "$1"
 }
 
 # Usage: print_log_tail NAME LINE_COUNT

@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # The stages of scripts/test and .ci/run. Source it in the repository's root.
-# Tests that depend on real time run last and one suite at a time, because compilers and simulators
+# Tests that depend on real time run last, because compilers and simulators
 # delay a process by seconds, both on the cores and in fsync: see journal/continuous-integration.md.
 source scripts/lib/tools.sh
 source scripts/lib/jobs.sh
@@ -18,31 +18,36 @@ build_tests() {
     start_job build-tests cargo nextest run --workspace --no-run
     start_job build-sdk sdk/scripts/build
     start_job build-login-tools apps/login/scripts/install-tools
-    start_job build-simulator cargo build --profile simulation --package splitpass-sim
+    start_job simulator run_simulator
     wait_for_jobs build-
     [[ ${#failed_job_names[@]} -eq 0 ]] || exit 1
+    start_job build-login apps/login/scripts/build --no-dependencies
+}
+
+# About four minutes of random fault scenarios, whatever the number of cores.
+run_simulator() {
+    cargo build --profile simulation --package splitpass-sim
+    nice "$target_directory/simulation/splitpass-sim" --count $((200 * $(getconf _NPROCESSORS_ONLN)))
 }
 
 start_virtual_time_tests() {
-    # About four minutes of random fault scenarios, whatever the number of cores.
-    start_job simulator nice "$target_directory/simulation/splitpass-sim" \
-        --count $((200 * $(getconf _NPROCESSORS_ONLN)))
     start_job rust-virtual-time run_rust_tests "$virtual_time_filter"
     start_job rust-skipped report_skipped_tests
     start_job rust-documentation cargo test --workspace --doc
 }
 
-# First waits for all other jobs.
-run_real_time_tests() {
+# First waits for all other jobs. The longest suites start first.
+start_real_time_tests() {
     wait_for_jobs
     # Writing back the compilers' output would delay the nodes' fsync.
     sync
-    run_job rust-real-time run_rust_tests "not $virtual_time_filter and not $chaos_filter"
-    run_job sdk sdk/scripts/test --no-build
-    run_job login apps/login/scripts/test --no-build
-    run_job installed-demo sdk/scripts/test-install --no-build
-    # Its seven nodes would delay the other tests.
-    run_job chaos run_rust_tests "$chaos_filter"
+    queue_job login apps/login/scripts/test --no-build
+    queue_job sdk sdk/scripts/test --no-build
+    queue_job rust-real-time run_rust_tests "not $virtual_time_filter and not $chaos_filter"
+    # That job starts a cluster for each core, and would starve the seven nodes of the next.
+    wait_for_jobs rust-real-time
+    queue_job chaos run_rust_tests "$chaos_filter"
+    queue_job installed-demo sdk/scripts/test-install --no-build
 }
 
 # Usage: run_rust_tests FILTERSET

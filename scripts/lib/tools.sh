@@ -24,6 +24,10 @@ require_crate() {
     install_once "$1-$2" cargo install "$1" --version "$2" --locked --debug --quiet "${@:3}" --root
 }
 
+require_cargo_deny() {
+    require_crate cargo-deny 0.22.3
+}
+
 # Usage: install_from_conda_forge PACKAGE... --prefix DIRECTORY
 install_from_conda_forge() {
     micromamba create --yes --quiet --channel conda-forge "$@"
