@@ -2,7 +2,7 @@
 # The stages of scripts/test and .ci/run. Source it in the repository's root.
 # Tests that depend on real time run last, because compilers and simulators
 # delay a process by seconds, both on the cores and in fsync: see journal/continuous-integration.md.
-source scripts/lib/tools.sh
+source apps/login/scripts/tools.sh
 source scripts/lib/jobs.sh
 
 target_directory=${CARGO_TARGET_DIR:-$PWD/target}
@@ -12,8 +12,9 @@ chaos_filter='test(a_short_run_under_random_faults)'
 # Exits if a build fails.
 build_tests() {
     command -v cargo-nextest >/dev/null || require_crate cargo-nextest 0.9.143
-    require_node
     require_proxies
+    # The login service's Rust tests look for it when they are compiled.
+    require_postgresql
     start_job install nice sdk/scripts/test-install --build-only
     start_job build-tests cargo nextest run --workspace --no-run
     start_job build-sdk sdk/scripts/build
