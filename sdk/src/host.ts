@@ -16,6 +16,7 @@ export interface Carriers {
     body: Uint8Array<ArrayBuffer>,
     signal: AbortSignal,
     protocol?: string,
+    hasCookies?: boolean,
   ): Promise<AsyncIterable<Uint8Array>>;
   openSocket?(): DatagramSocket;
 }
@@ -78,7 +79,7 @@ export class Host {
   ): Task<Uint8Array> {
     return startTask(async (signal) => {
       try {
-        const chunks = await this.carriers.post(url, body, signal, protocol);
+        const chunks = await this.carriers.post(url, body, signal, protocol, this.hasCookies);
         this.#partialReplyCount += 1;
         return await readReply(chunks, maxReplyBytes).finally(() => (this.#partialReplyCount -= 1));
       } catch (error) {
@@ -88,6 +89,8 @@ export class Host {
     });
   }
 
+  /** Whether a page's requests to its own origin carry cookies. */
+  hasCookies = false;
   #partialReplyCount = 0;
 
   /** Whether the response to a `post` has begun to arrive and is incomplete. */

@@ -55,6 +55,7 @@ export async function createRuntime(
   workers.source = options.worker ?? workers.source;
   const { carriers, waitToResume } = environment;
   const host = new Host(carriers, workers, options.timeoutMs, options.onReply, waitToResume);
+  host.hasCookies = options.relayCredentials === "same-origin";
   host.passwordCheck = passwordPolicy?.check;
   const clusterJson = typeof cluster === "string" ? cluster : JSON.stringify(cluster, null, 1);
   try {

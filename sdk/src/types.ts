@@ -33,6 +33,11 @@ export interface ClientOptions extends CommonOptions {
    * if the bundler does not emit that file, or scripts have another origin.
    */
   worker?: URL | string;
+  /**
+   * With `"same-origin"`, requests to the page's own origin carry its cookies, and so can use its
+   * connection. Only for a server that passes no cookie on to the relay. Default: `"omit"`.
+   */
+  relayCredentials?: "omit" | "same-origin";
   /** Applies only when a password is set. The cluster's `min_password_length` is a lower bound. */
   passwordPolicy?: {
     /** In Unicode code points. Default: 8. */

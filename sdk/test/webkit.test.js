@@ -1,45 +1,17 @@
 // The default storage in WebKitGTK: Safari's engine, and its build for Linux.
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { test } from "node:test";
 
 import express from "express";
 import { handleDeviceCookies } from "splitpass";
 
-import { callClient, createClient, ISOLATION_HEADERS } from "./support/browser.js";
-import { PASSWORD, TestCluster, TIMEOUT_MS, waitUntil } from "./support/processes.js";
+import { callClient, createClient, ISOLATION_HEADERS, launchWebKit } from "./support/browser.js";
+import { PASSWORD, TestCluster, waitUntil } from "./support/processes.js";
 import { createProject } from "./support/project.js";
 
 const DRIVER = process.env.WEBKIT_DRIVER;
-
-/** Returns the one page of a WebDriver session, with `goto` and `evaluate`. */
-async function launchWebKit(context, port) {
-  const options = { detached: true, stdio: "ignore" };
-  const driver = spawn("xvfb-run", ["--auto-servernum", DRIVER, `--port=${port}`], options);
-  context.after(() => process.kill(-driver.pid));
-  const post = async (path, body) => {
-    const request = { method: "POST", body: JSON.stringify(body) };
-    const response = await fetch(`http://127.0.0.1:${port}${path}`, request);
-    const { value } = await response.json();
-    assert.ok(response.ok, JSON.stringify(value));
-    return value;
-  };
-  await waitUntil("WebKitWebDriver listens", () =>
-    fetch(`http://127.0.0.1:${port}/status`).catch(() => false),
-  );
-  const capabilities = { alwaysMatch: { timeouts: { script: TIMEOUT_MS } } };
-  const session = `/session/${(await post("/session", { capabilities })).sessionId}`;
-  return {
-    goto: (url) => post(`${session}/url`, { url }),
-    evaluate: (run, argument = null) =>
-      post(`${session}/execute/sync`, {
-        script: `return (${run})(...arguments)`,
-        args: [argument],
-      }),
-  };
-}
 
 async function servePage(context) {
   const imports = { splitpass: "/node_modules/splitpass/dist/browser/index.js" };

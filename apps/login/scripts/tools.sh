@@ -54,18 +54,22 @@ download_postgresql() {
     chmod +x "$1"/bin/{initdb,postgres}
 }
 
-# Sets FAKETIME_LIBRARY to libfaketime, which shifts the server's clock: an installed one, or Debian's.
-require_faketime() {
-    local path
-    path=usr/lib/$(uname -m)-linux-gnu/faketime/libfaketimeMT.so.1
-    export FAKETIME_LIBRARY=${FAKETIME_LIBRARY:-/$path}
-    [[ -e $FAKETIME_LIBRARY ]] && return
-    install_once faketime download_faketime
-    FAKETIME_LIBRARY=$tools_directory/faketime/$path
+# On Debian, puts apache2 on PATH, and sets APACHE_MODULES to its modules, with mod_auth_openidc.
+require_apache() {
+    grep -qsx ID=debian /etc/os-release || return 0
+    install_once apache-openidc unpack_debian_program sbin/apache2 apache2 apache2-bin libapache2-mod-auth-openidc
+    export APACHE_MODULES=$tools_directory/apache-openidc/usr/lib/apache2/modules
 }
 
-download_faketime() {
-    unpack_debian_packages "$1" libfaketime
+# Provides the browsers, the relying parties and the servers that the tests use.
+require_test_tools() {
+    require_chromium
+    require_firefox
+    WEBKIT_DRIVER=$(type -P WebKitWebDriver || true)
+    export WEBKIT_DRIVER
+    require_python
+    require_apache
+    require_postgresql
 }
 
 # Builds crates/splitpass-login-wasm into apps/login/generated.

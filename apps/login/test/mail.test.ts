@@ -85,7 +85,7 @@ function defineTests(database: DatabaseName): void {
     await deployment.restartInstances({ mail: { ...mail, url } });
   });
   afterEach(() => void (proxy.isRefusing = false));
-  after(() => proxy[Symbol.asyncDispose]().then(() => deployment.stop()));
+  after(() => deployment.stop().finally(() => proxy[Symbol.asyncDispose]()));
 
   const requestMail = (email: string) =>
     deployment.post("mail", { kind: "sign-up", email, returnPath: "" });

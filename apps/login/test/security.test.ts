@@ -41,7 +41,7 @@ const [unsupportedUser, forgetfulUser, deletedUser, squattedUser, dormantUser] =
 // Sign-up is open in this cluster, so the service cannot rely on its tickets alone.
 const deployment = new Deployment();
 const legacyUsers = [unsupportedUser, forgetfulUser, deletedUser, squattedUser, dormantUser];
-before(() => deployment.start({ database: "SQLite", legacyUsers }));
+before(() => deployment.start({ database: "SQLite", legacyUsers, hasExternalRelay: true }));
 after(() => deployment.stop());
 
 function getToken(url: string) {
@@ -131,9 +131,12 @@ describe("pages", () => {
       if (request.method() === "GET") origins.add(new URL(request.url()).origin);
     });
     const page = await device.open("/login");
+    const relayRequest = page.waitForRequest("**/relay/**");
     await submitForm(page, "Log in", { "E-mail address": createAddress(), Password: PASSWORD });
     assert.equal(await waitForResult(page), "error: The address or the password is wrong.");
     assert.deepEqual([...origins], [deployment.origin]);
+    // A request without cookies would need a connection of its own.
+    assert.match((await (await relayRequest).headerValue("cookie")) ?? "", /login-browser=/);
     assert.equal(await page.evaluate("crossOriginIsolated"), true);
     assert.equal(await page.evaluate("document.cookie"), "");
     await assert.rejects(page.addScriptTag({ content: "document.title = 'injected'" }));
@@ -503,7 +506,7 @@ describe("a malicious relay", () => {
       response.writeHead(200, { "content-type": "text/html", "set-cookie": "a=b" }).end("<script>");
     });
     await once(
-      relay.listen(Number(new URL(deployment.config.relay).port), "127.0.0.1"),
+      relay.listen(Number(new URL(deployment.config.relay ?? "").port), "127.0.0.1"),
       "listening",
     );
     context.after(() => relay.close().closeAllConnections());

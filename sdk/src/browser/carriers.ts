@@ -1,13 +1,13 @@
 import type { Carriers } from "../host.js";
 
 export const carriers: Carriers = {
-  async post(url, body, signal) {
+  async post(url, body, signal, _protocol, hasCookies) {
     // Without a Content-Type header there is no CORS preflight request.
     const response = await fetch(url, {
       method: "POST",
       body,
       signal,
-      credentials: "omit",
+      credentials: hasCookies ? "same-origin" : "omit",
       redirect: "error",
       referrerPolicy: "origin",
     });

@@ -1,3 +1,5 @@
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
 import { createHash, X509Certificate } from "node:crypto";
 import { once } from "node:events";
 import { readFile } from "node:fs/promises";
@@ -7,7 +9,7 @@ import { extname, join } from "node:path";
 import { chromium } from "playwright-core";
 import puppeteer from "puppeteer-core";
 
-import { runCommand, TIMEOUT_MS } from "./processes.js";
+import { runCommand, TIMEOUT_MS, waitUntil } from "./processes.js";
 
 const CONTENT_TYPES = {
   ".html": "text/html",
@@ -61,6 +63,33 @@ export const ENGINES = {
     return { openPage, close: () => browser.close() };
   },
 };
+
+/** Returns the one page of a WebDriver session, with `goto` and `evaluate`. */
+export async function launchWebKit(context, port) {
+  const options = { detached: true, stdio: "ignore" };
+  const driver = spawn("xvfb-run", ["--auto-servernum", process.env.WEBKIT_DRIVER, `--port=${port}`], options);
+  context.after(() => process.kill(-driver.pid));
+  const post = async (path, body) => {
+    const request = { method: "POST", body: JSON.stringify(body) };
+    const response = await fetch(`http://127.0.0.1:${port}${path}`, request);
+    const { value } = await response.json();
+    assert.ok(response.ok, JSON.stringify(value));
+    return value;
+  };
+  await waitUntil("WebKitWebDriver listens", () =>
+    fetch(`http://127.0.0.1:${port}/status`).catch(() => false),
+  );
+  const capabilities = { alwaysMatch: { timeouts: { script: TIMEOUT_MS } } };
+  const session = `/session/${(await post("/session", { capabilities })).sessionId}`;
+  return {
+    goto: (url) => post(`${session}/url`, { url }),
+    evaluate: (run, argument = null) =>
+      post(`${session}/execute/sync`, {
+        script: `return (${run})(...arguments)`,
+        args: [argument],
+      }),
+  };
+}
 
 /** Opens `url` as a new device. `page.errors` collects its exceptions and policy violations. */
 export async function openPage(browser, url, options) {

@@ -70,7 +70,9 @@ async function createClient(passwordPolicy?: { migration: boolean }): Promise<Cl
   const response = await fetch((document.getElementById("cluster") as HTMLLinkElement).href);
   if (!response.ok) throw new ApiError("unavailable");
   const cluster = await response.text();
-  return Client.create({ cluster, audience: location.origin, relay: "/relay", passwordPolicy });
+  // The service passes no cookie on to a relay.
+  const relayOptions = { relay: "/relay", relayCredentials: "same-origin" } as const;
+  return Client.create({ cluster, audience: location.origin, ...relayOptions, passwordPolicy });
 }
 
 /** Logs in to the cluster, and returns what the service needs to verify that. */

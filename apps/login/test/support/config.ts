@@ -5,7 +5,8 @@ export interface ConfigFile {
   database?: string;
   clusterFile?: string;
   registrarKeyFile?: string;
-  relay: string;
+  databasePoolSize?: number;
+  relay?: string;
   mail: { url: string; from: string };
   clients: Record<string, unknown>[];
   rateLimits?: Record<string, number>;

@@ -29,7 +29,13 @@ import { importLegacyFile, type LegacyUser, writeLegacyFile } from "./legacy.js"
 import type { Routes } from "./network.js";
 import { startPostgresql } from "./postgresql.js";
 import { NoticeReceiver } from "./notices.js";
-import { APP_DIRECTORY, type Instance, runServerCommand, startInstance } from "./server.js";
+import {
+  APP_DIRECTORY,
+  type Instance,
+  IS_NODE_SERVER,
+  runServerCommand,
+  startInstance,
+} from "./server.js";
 import { CLIENT_SECRET, UserAgent } from "./user-agent.js";
 
 export { NEW_PASSWORD, PASSWORD, waitUntil } from "../../../../sdk/test/support/processes.js";
@@ -62,6 +68,12 @@ interface Options {
   /** PostgreSQL gets two instances of the service. */
   database: DatabaseName;
   clusterArguments?: string[];
+  /** Default: `minimal`. */
+  argon2Profile?: "default";
+  /** Each is a further client, with these changes to `example`. */
+  clientVariants?: object[];
+  /** Whether `relay` names another process, which `stopRelay` stops. Default: only for Node.js. */
+  hasExternalRelay?: boolean;
   /** Default: the development key, which has every action. */
   registrarKeyFile?: string;
   legacyUsers?: LegacyUser[];
@@ -95,40 +107,31 @@ export class Deployment {
   async start({
     database,
     clusterArguments = [],
+    argon2Profile,
+    clientVariants = [],
+    hasExternalRelay = IS_NODE_SERVER,
     registrarKeyFile,
     legacyUsers,
     derivesDecoyFraction = false,
     hasBrowser = true,
   }: Options): Promise<void> {
+    writeFileSync(this.logPath, "");
     const port = (await reservePorts()) as number;
     const [mailPort, applicationPort, databasePort] = [port + 2, port + 3, port + 4];
-    const [relayAddress, relayMetricsAddress] = [`127.0.0.1:${port + 5}`, `127.0.0.1:${port + 6}`];
     const noticePort = port + 7;
     this.sparePort = port + 8;
     this.origin = `http://localhost:${port}`;
     this.applicationUrl = `http://127.0.0.1:${applicationPort}`;
-    this.cluster = await TestCluster.start("--argon2=minimal", ...clusterArguments);
+    this.cluster = await TestCluster.start(
+      `--argon2=${argon2Profile ?? "minimal"}`,
+      ...clusterArguments,
+    );
     this.#stopFunctions.push(() => this.cluster.stop());
     const operatorPorts = [1, 2, 3, 4, 5].map((index) => this.cluster.getPort(index) as number);
     this.routes = {
       instancePorts: database === "SQLite" ? [port] : [port, port + 1],
       otherPorts: [applicationPort, ...operatorPorts],
     };
-    const relayOptions = [
-      `--listen=${relayAddress}`,
-      `--metrics-listen=${relayMetricsAddress}`,
-      "--no-rate-limit",
-      "--worker-threads=1",
-    ];
-    const relay = spawn(
-      BINARY,
-      ["relay", "--stop-at-end-of-input", `--cluster=${this.cluster.clusterPath}`, ...relayOptions],
-      { stdio: ["pipe", "ignore", "ignore"] },
-    );
-    const relayExit = once(relay, "exit");
-    this.stopRelay = () => (relay.kill("SIGKILL"), relayExit);
-    this.#stopFunctions.push(this.stopRelay);
-    await waitForUrl(`http://${relayMetricsAddress}/readyz`);
     await this.inbox.listen(mailPort);
     this.#stopFunctions.push(() => this.inbox.close());
     await this.notices.listen(noticePort);
@@ -142,7 +145,7 @@ export class Deployment {
       database: postgresql?.url,
       clusterFile: this.cluster.clusterPath,
       registrarKeyFile: registrarKeyFile ?? join(this.cluster.directory, "registrar.key"),
-      relay: `http://${relayAddress}`,
+      relay: hasExternalRelay ? await this.#startRelay(port + 5) : undefined,
       mail: { url: `smtp://127.0.0.1:${mailPort}`, from: "login@example.com" },
       clients: [
         {
@@ -170,6 +173,8 @@ export class Deployment {
         decoyFraction: derivesDecoyFraction ? undefined : 0.5,
       },
     };
+    const { clients } = this.config;
+    clients.push(...clientVariants.map((changes) => ({ ...clients[0], ...changes })));
     writeFileSync(join(this.directory, "login.json"), JSON.stringify(this.config));
     await this.runCommand("create-secrets");
     if (legacyUsers) {
@@ -200,6 +205,27 @@ export class Deployment {
     await waitForUrl(this.applicationUrl);
     this.browser = await launchBrowser(this.cluster);
     this.#stopFunctions.push(() => this.browser.close());
+  }
+
+  /** Returns its URL. It also uses the next port. */
+  async #startRelay(port: number): Promise<string> {
+    const [relayAddress, relayMetricsAddress] = [`127.0.0.1:${port}`, `127.0.0.1:${port + 1}`];
+    const relayOptions = [
+      `--listen=${relayAddress}`,
+      `--metrics-listen=${relayMetricsAddress}`,
+      "--no-rate-limit",
+      "--worker-threads=1",
+    ];
+    const relay = spawn(
+      BINARY,
+      ["relay", "--stop-at-end-of-input", `--cluster=${this.cluster.clusterPath}`, ...relayOptions],
+      { stdio: ["pipe", "ignore", "ignore"] },
+    );
+    const relayExit = once(relay, "exit");
+    this.stopRelay = () => (relay.kill("SIGKILL"), relayExit);
+    this.#stopFunctions.push(this.stopRelay);
+    await waitForUrl(`http://${relayMetricsAddress}/readyz`);
+    return `http://${relayAddress}`;
   }
 
   async stop(): Promise<void> {
@@ -243,11 +269,21 @@ export class Deployment {
 
   /** Starts an instance that the caller must stop. */
   startInstance(port: number, clockOffsetMs = 0): Promise<Instance> {
-    const path = this.writeConfig(
-      { port, metricsPort: port + METRICS_PORT_OFFSET },
-      `instance-${port}`,
+    return startInstance(
+      this.#writeInstanceConfig(port),
+      openSync(this.logPath, "a"),
+      clockOffsetMs,
     );
-    return startInstance(path, openSync(this.logPath, "a"), clockOffsetMs);
+  }
+
+  reloadInstances(changes: Partial<ConfigFile>): void {
+    Object.assign(this.config, changes);
+    for (const port of this.routes.instancePorts) this.#writeInstanceConfig(port);
+    this.signalInstances("SIGHUP");
+  }
+
+  #writeInstanceConfig(port: number): string {
+    return this.writeConfig({ port, metricsPort: port + METRICS_PORT_OFFSET }, `instance-${port}`);
   }
 
   /** Returns the path of a copy of the configuration with `changes`. */

@@ -14,6 +14,8 @@ export interface LegacyUser {
   email: string;
   password: string;
   isDisabled?: boolean;
+  /** Default: a cheap one. */
+  hash?: string;
 }
 
 const HASH_FUNCTIONS = [
@@ -32,8 +34,8 @@ export function createLegacyUser(index: number, password = `the old café ${inde
 
 /** Writes `users.csv`, which both imports read. */
 export async function writeLegacyFile(directory: string, users: LegacyUser[]): Promise<void> {
-  const lines = users.map(async ({ id, email, password, isDisabled = false }, index) => {
-    const hash = await HASH_FUNCTIONS[index % HASH_FUNCTIONS.length]?.(password);
+  const lines = users.map(async ({ id, email, password, hash, isDisabled = false }, index) => {
+    hash ??= await HASH_FUNCTIONS[index % HASH_FUNCTIONS.length]?.(password);
     return `${id},${email},"${hash}",${isDisabled}\n`;
   });
   writeFileSync(

@@ -1,9 +1,12 @@
 // The server under test. SPLITPASS_LOGIN_BINARY names its program, by default the Node.js one.
 
-import assert from "node:assert/strict";
 import { join, resolve } from "node:path";
 
-import { startServer } from "../../../../sdk/test/support/processes.js";
+import {
+  createTemporaryDirectory,
+  runCommand,
+  startServer,
+} from "../../../../sdk/test/support/processes.js";
 import { runProgram } from "./programs.js";
 
 export const APP_DIRECTORY = resolve(import.meta.dirname, "../..");
@@ -33,13 +36,16 @@ export function startInstance(configPath: string, logDescriptor: number, clockOf
   });
 }
 
+let clockLibrary: string | undefined;
+
 function createClockEnvironment(offsetMs: number) {
-  return {
-    LD_PRELOAD: process.env.FAKETIME_LIBRARY ?? assert.fail("scripts/test sets FAKETIME_LIBRARY"),
-    FAKETIME: `${offsetMs < 0 ? "" : "+"}${Math.round(offsetMs / 1000)}`,
-    FAKETIME_DONT_FAKE_MONOTONIC: "1",
-    // libfaketime otherwise shortens the waits of condition variables on the monotonic clock.
-    FAKETIME_FORCE_MONOTONIC_FIX: "0",
-    NO_FAKE_STAT: "1",
-  };
+  if (!clockLibrary) {
+    clockLibrary = join(createTemporaryDirectory(), "shift-clock.so");
+    runCommand(
+      "cc",
+      ["-shared", "-fPIC", "-o", clockLibrary, join(import.meta.dirname, "shift-clock.c")],
+      {},
+    );
+  }
+  return { LD_PRELOAD: clockLibrary, CLOCK_OFFSET_SECONDS: String(Math.round(offsetMs / 1000)) };
 }
