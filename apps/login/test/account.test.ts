@@ -154,6 +154,11 @@ function defineTests(database: DatabaseName): void {
         await assertLoggedOut(other, otherPage);
         await deployment.waitForMessage(email, "Your account was deleted");
 
+        // Spares the delay with which the service has scheduled its cleanup.
+        const scheduled = deployment.database
+          .updateTable("accounts")
+          .where("cleanup_time", "is not", null);
+        await scheduled.where("id", "=", subject).set({ cleanup_time: 0 }).execute();
         const isFree = async () => (await deployment.getUsername(email)) === username;
         await waitUntil("the username is free", isFree);
         const login = (await deployment.createClient()).login(username, PASSWORD, {

@@ -57,7 +57,9 @@ it("reports an outage that begins before its token request", async () => {
     maxRedirects: 0,
   });
   const { url } = await agent.navigate(response.headers().location ?? assert.fail());
+  const tokens = await agent.obtainTokens();
   await deployment.cluster.stopOperators(1, 2, 3);
+  await agent.waitForOutage(tokens);
   const page = await device.open(url.href);
   assert.equal(await waitForResult(page), "Temporarily unavailable");
 

@@ -1,6 +1,5 @@
 // Stock relying parties log in with only their required settings.
 
-import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { chmodSync, mkdirSync, writeFileSync } from "node:fs";

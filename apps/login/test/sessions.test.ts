@@ -374,6 +374,7 @@ describe("the service", () => {
     await readSubject(applicationPage);
     const loginPage = await device.open("/login");
     await deployment.cluster.stopOperators(1, 2, 3);
+    await agent.waitForOutage(tokens);
 
     const [silent, userinfo, refreshed, redeemed, accountPage] = await Promise.all([
       agent.authorize({ prompt: "none" }),
@@ -400,6 +401,7 @@ describe("the service", () => {
     await deployment.cluster.startOperators(1);
     assert.ok((await agent.redeem(unredeemed)).id_token);
     await deployment.cluster.stopOperators(1);
+    await agent.waitForOutage(tokens);
     await submitForm(accountPage, "Log out");
     assert.equal(await waitForResult(accountPage), "You are logged out");
     assert.equal((await agent.fetchUserinfo(tokens)).status, 401);

@@ -67,7 +67,11 @@ export const ENGINES = {
 /** Returns the one page of a WebDriver session, with `goto` and `evaluate`. */
 export async function launchWebKit(context, port) {
   const options = { detached: true, stdio: "ignore" };
-  const driver = spawn("xvfb-run", ["--auto-servernum", process.env.WEBKIT_DRIVER, `--port=${port}`], options);
+  const driver = spawn(
+    "xvfb-run",
+    ["--auto-servernum", process.env.WEBKIT_DRIVER, `--port=${port}`],
+    options,
+  );
   context.after(() => process.kill(-driver.pid));
   const post = async (path, body) => {
     const request = { method: "POST", body: JSON.stringify(body) };

@@ -3,6 +3,7 @@ import { hash, randomUUID } from "node:crypto";
 import { Agent, type IncomingMessage, request } from "node:http";
 import { text } from "node:stream/consumers";
 
+import { waitUntil } from "../../../../sdk/test/support/processes.js";
 import type { Api, Page, PageData } from "../../src/protocol.js";
 
 export const CLIENT_SECRET = "the example's secret";
@@ -128,6 +129,14 @@ export class UserAgent {
     const authorization = `Basic ${btoa(`${parameters.client_id ?? "example"}:${encodeURIComponent(CLIENT_SECRET)}`)}`;
     const { body } = await this.postForm(path, parameters, { authorization });
     return JSON.parse(body || "{}") as Tokens;
+  }
+
+  /** The operators' last answer about the session of `tokens` holds until its lease ends. */
+  waitForOutage(tokens: Tokens): Promise<void> {
+    return waitUntil(
+      "the lease ends",
+      async () => (await this.fetchUserinfo(tokens)).status !== 200,
+    );
   }
 
   async fetchUserinfo({ access_token }: Tokens) {
