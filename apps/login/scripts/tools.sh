@@ -5,6 +5,8 @@ source scripts/lib/tools.sh
 require_node
 export PATH="$PWD/apps/login/node_modules/.bin:$PATH"
 export SPLITPASS_BINARY="${SPLITPASS_BINARY:-${CARGO_TARGET_DIR:-$PWD/target}/debug/splitpass}"
+SPLITPASS_LOGIN_BINARY=$(realpath -m "${SPLITPASS_LOGIN_BINARY:-${CARGO_TARGET_DIR:-target}/debug/splitpass-login}")
+export SPLITPASS_LOGIN_BINARY
 
 require_node_modules() (
     cd apps/login || exit
@@ -70,13 +72,4 @@ require_test_tools() {
     require_python
     require_apache
     require_postgresql
-}
-
-# Builds crates/splitpass-login-wasm into apps/login/generated.
-build_parsers_module() {
-    local directory="${CARGO_TARGET_DIR:-$PWD/target}/rows" target=wasm32-unknown-unknown
-    require_wasm_target
-    require_wasm_bindgen
-    cargo build --package splitpass-login-wasm --profile wasm --target $target --target-dir "$directory"
-    wasm-bindgen --target web --out-name parsers --out-dir apps/login/generated "$directory/$target/wasm/splitpass_login_wasm.wasm"
 }

@@ -1,4 +1,4 @@
-// The types that the server and its page share.
+// The API between the page and `crates/splitpass-login`.
 
 import type { Challenge, Token } from "splitpass";
 
@@ -52,11 +52,6 @@ export type Page =
   | { name: "logout"; returnUrl?: string }
   | { name: "message"; title: string; text: string; canLogOut?: boolean };
 
-export const UNAVAILABLE_PAGE = {
-  title: "Temporarily unavailable",
-  text: "The service has a problem. Reload this page in a minute.",
-};
-
 export function getPagePath(name: string, returnPath: string): string {
   if (returnPath === "/account") return `/${name}`;
   return `/${name}?${new URLSearchParams({ return: returnPath })}`;
@@ -85,8 +80,6 @@ export interface LoginContext {
   authorizationRequest?: string;
 }
 
-export const FAILURE_REPORTS = ["wrong_password", "throttled", "unavailable"] as const;
-
 type Empty = Record<string, never>;
 /** The account that the page shows. The request fails if the browser's session is another's. */
 type Owner = { username?: string };
@@ -95,7 +88,7 @@ type Owner = { username?: string };
 export interface Api {
   lookup: [{ email: string }, { username: string; isLegacy: boolean; challenge: Challenge }];
   "recovery/start": [{ email: string }, { username: string; canRecover: boolean }];
-  report: [{ email: string; failure: (typeof FAILURE_REPORTS)[number] }, Empty];
+  report: [{ email: string; failure: "wrong_password" | "throttled" | "unavailable" }, Empty];
   challenge: [Empty, Challenge];
   /** `location` completes the `authorizationRequest`, as its page's `returnPath` also does. */
   login: [LoginProof & LoginContext, AccountSummary & { location?: string }];
@@ -128,30 +121,29 @@ export interface Api {
   "account/logout": [Owner & { isEverywhere: boolean }, Empty];
 }
 
-export const ERROR_STATUSES = {
-  invalid_request: 400,
-  invalid_address: 400,
-  invalid_credentials: 401,
-  login_required: 401,
-  forbidden_origin: 403,
-  cookies_required: 403,
-  link_required: 403,
-  not_granted: 403,
-  suspended: 403,
-  invalid_link: 410,
-  link_claimed: 410,
-  address_taken: 409,
-  code_replaced: 409,
-  throttled: 429,
-  rate_limited: 429,
-  internal_error: 500,
-  unavailable: 503,
-} as const;
+type ErrorCode =
+  | "invalid_request"
+  | "invalid_address"
+  | "invalid_credentials"
+  | "login_required"
+  | "forbidden_origin"
+  | "cookies_required"
+  | "link_required"
+  | "not_granted"
+  | "suspended"
+  | "invalid_link"
+  | "link_claimed"
+  | "address_taken"
+  | "code_replaced"
+  | "throttled"
+  | "rate_limited"
+  | "internal_error"
+  | "unavailable";
 
 export class ApiError extends Error {
   /** `detail` is a sentence for the user, which replaces that of `code`. */
   constructor(
-    readonly code: keyof typeof ERROR_STATUSES,
+    readonly code: ErrorCode,
     readonly detail?: string,
   ) {
     super(code);

@@ -12,7 +12,6 @@ import * as oidc from "openid-client";
 import { DATABASES, type DatabaseName, Deployment } from "./support/deployment.js";
 import { createDpopProof } from "./support/dpop.js";
 import { OFFLINE_PARAMETERS, RelyingParty } from "./support/openid-client.js";
-import { RUST_SERVER_ONLY } from "./support/server.js";
 import { type Tokens, UserAgent } from "./support/user-agent.js";
 
 const SECRET = "a secret of 64 bytes, with a colon: and a plus sign + and a % too!";
@@ -220,7 +219,7 @@ function defineTests(database: DatabaseName): void {
   });
 
   for (const alg of ["ES256", "PS256"]) {
-    it(`a client that asks for ${alg} gets it`, RUST_SERVER_ONLY, async () => {
+    it(`a client that asks for ${alg} gets it`, async () => {
       const { clients } = deployment.config;
       const metadata = { id_token_signed_response_alg: alg };
       await deployment.restartInstances({
@@ -230,48 +229,40 @@ function defineTests(database: DatabaseName): void {
     });
   }
 
-  it(
-    "discovery advertises only what these tests and `conformance.test.ts` exercise",
-    RUST_SERVER_ONLY,
-    async () => {
-      const metadata = (await RelyingParty.discover(deployment)).config.serverMetadata();
-      const features = Object.entries(metadata).filter(
-        ([name, value]) => name.endsWith("_supported") && value,
+  it("discovery advertises only what these tests and `conformance.test.ts` exercise", async () => {
+    const metadata = (await RelyingParty.discover(deployment)).config.serverMetadata();
+    const features = Object.entries(metadata).filter(
+      ([name, value]) => name.endsWith("_supported") && value,
+    );
+    const sortLists = (entries: [string, unknown][]) =>
+      Object.fromEntries(
+        entries.map(([name, value]) => [
+          name.replace("_supported", ""),
+          Array.isArray(value) ? value.toSorted() : value,
+        ]),
       );
-      const sortLists = (entries: [string, unknown][]) =>
-        Object.fromEntries(
-          entries.map(([name, value]) => [
-            name.replace("_supported", ""),
-            Array.isArray(value) ? value.toSorted() : value,
-          ]),
-        );
-      assert.deepEqual(
-        sortLists(features),
-        sortLists(
-          Object.entries({
-            scopes: OFFLINE_PARAMETERS.scope.split(" "),
-            claims: ["sub", "email", "email_verified", "sid", "auth_time", "iss"],
-            subject_types: ["public"],
-            response_types: ["code"],
-            response_modes: ["query", "fragment", "form_post"],
-            grant_types: ["authorization_code", "refresh_token"],
-            code_challenge_methods: ["S256"],
-            id_token_signing_alg_values: ["RS256", "PS256", "ES256"],
-            token_endpoint_auth_methods: [
-              ...Object.keys(SECRET_METHODS),
-              "private_key_jwt",
-              "none",
-            ],
-            token_endpoint_auth_signing_alg_values: ["HS256", ...KEY_ALGORITHMS],
-            dpop_signing_alg_values: DPOP_ALGORITHMS,
-            authorization_response_iss_parameter: true,
-            backchannel_logout: true,
-            backchannel_logout_session: true,
-          }),
-        ),
-      );
-    },
-  );
+    assert.deepEqual(
+      sortLists(features),
+      sortLists(
+        Object.entries({
+          scopes: OFFLINE_PARAMETERS.scope.split(" "),
+          claims: ["sub", "email", "email_verified", "sid", "auth_time", "iss"],
+          subject_types: ["public"],
+          response_types: ["code"],
+          response_modes: ["query", "fragment", "form_post"],
+          grant_types: ["authorization_code", "refresh_token"],
+          code_challenge_methods: ["S256"],
+          id_token_signing_alg_values: ["RS256", "PS256", "ES256"],
+          token_endpoint_auth_methods: [...Object.keys(SECRET_METHODS), "private_key_jwt", "none"],
+          token_endpoint_auth_signing_alg_values: ["HS256", ...KEY_ALGORITHMS],
+          dpop_signing_alg_values: DPOP_ALGORITHMS,
+          authorization_response_iss_parameter: true,
+          backchannel_logout: true,
+          backchannel_logout_session: true,
+        }),
+      ),
+    );
+  });
 }
 
 describe("clients", { concurrency: true }, () => {

@@ -65,12 +65,12 @@ describe("the configuration", () => {
     const { directory, run, setup } = createProject(`\ufeff${JSON.stringify(CONFIG)}\r\n`);
     assert.equal(setup.status, 0);
     assert.equal(statSync(join(directory, "secrets.json")).mode & 0o077, 0);
-    assert.match(run("create-secrets").stderr, /already exists/);
+    assert.match(run("create-secrets").stderr, /secrets.json: File exists/);
   });
 
   it("is refused with the file and the cause", () => {
     for (const [text, pattern] of [
-      [JSON.stringify({ ...CONFIG, databse: "" }), /Unrecognized key: "databse"/],
+      [JSON.stringify({ ...CONFIG, databse: "" }), /unknown field `databse`/],
       [JSON.stringify({ ...CONFIG, origin: "http://login.example" }), /expected https/],
       ['{"secret": hunter2}', /^(?!.*hunter2).*JSON syntax error/s],
     ] as const) {
@@ -244,7 +244,7 @@ describe("import-users", () => {
 });
 
 describe("the development command", () => {
-  it("serves a sign-up through its relay and inbox, and leaves nothing running", async (context) => {
+  it("serves a sign-up through its inbox, and leaves nothing running", async (context) => {
     const [port, basePort] = [await reservePorts(), await reservePorts()] as [number, number];
     const args = [
       join(APP_DIRECTORY, "dist/development/main.js"),

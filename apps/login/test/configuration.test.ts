@@ -9,7 +9,6 @@ import { sql } from "kysely";
 
 import { createAddress, Deployment, PASSWORD, waitUntil } from "./support/deployment.js";
 import { createLegacyUser } from "./support/legacy.js";
-import { RUST_SERVER_ONLY } from "./support/server.js";
 import { UserAgent } from "./support/user-agent.js";
 
 const POOL_SIZE = 4;
@@ -136,7 +135,7 @@ function defineDatabaseTests(): void {
   });
 }
 
-describe("the service", { concurrency: true, ...RUST_SERVER_ONLY }, () => {
+describe("the service", { concurrency: true }, () => {
   describe("with its own files", { concurrency: 1 }, defineFileTests);
   describe("with PostgreSQL", { concurrency: 1 }, defineDatabaseTests);
 });

@@ -17,7 +17,6 @@ import * as oidc from "openid-client";
 
 import { CLIENT_SECRET, Deployment } from "./support/deployment.js";
 import { OFFLINE_PARAMETERS, RelyingParty } from "./support/openid-client.js";
-import { RUST_SERVER_ONLY } from "./support/server.js";
 import { UserAgent } from "./support/user-agent.js";
 
 const deployment = new Deployment();
@@ -82,20 +81,16 @@ describe("Basic OP", { concurrency: 4 }, () => {
     });
   }
 
-  it(
-    "a confidential client needs a nonce or PKCE, and cannot add PKCE later",
-    RUST_SERVER_ONLY,
-    async () => {
-      const { agent } = await createSession();
-      const changes = { code_challenge: "", code_challenge_method: "" };
-      await party.obtainTokens(agent, changes);
-      await assert.rejects(party.obtainTokens(agent, { ...changes, nonce: "" }), {
-        error: "invalid_request",
-      });
-      const destination = await agent.navigate((await party.createRequest(changes)).url);
-      assert.equal((await agent.redeem(destination)).error, "invalid_grant");
-    },
-  );
+  it("a confidential client needs a nonce or PKCE, and cannot add PKCE later", async () => {
+    const { agent } = await createSession();
+    const changes = { code_challenge: "", code_challenge_method: "" };
+    await party.obtainTokens(agent, changes);
+    await assert.rejects(party.obtainTokens(agent, { ...changes, nonce: "" }), {
+      error: "invalid_request",
+    });
+    const destination = await agent.navigate((await party.createRequest(changes)).url);
+    assert.equal((await agent.redeem(destination)).error, "invalid_grant");
+  });
 
   it("each scope gives only its claims, in any order", async () => {
     const { user, agent } = await createSession();
@@ -160,30 +155,27 @@ describe("Basic OP", { concurrency: 4 }, () => {
     }
   });
 
-  for (const [changes, options] of [
-    [{ prompt: "login" }, {}],
-    [{ max_age: "1" }, {}],
-    [{ prompt: "select_account" }, RUST_SERVER_ONLY],
-  ] as const) {
-    it(
-      `${String(new URLSearchParams(changes))} shows the login page, and gives its time`,
-      options,
-      async () => {
-        const { user, agent } = await createSession();
-        const getLoginTime = async () =>
-          (await party.obtainTokens(agent, { max_age: "10000" })).claims()?.auth_time ?? NaN;
-        const firstTime = await getLoginTime();
-        // `auth_time` counts seconds.
-        await sleep(1100);
-        assert.equal(await getLoginTime(), firstTime);
-        const { url, redeem } = await party.createRequest(changes);
-        const waiting = await agent.navigate(url);
-        assert.equal(waiting.page?.name, "login");
-        await deployment.logIn(user, agent);
-        await redeem((await agent.navigate(waiting.url)).url);
-        assert.ok((await getLoginTime()) > firstTime);
-      },
-    );
+  const LOGIN_DEMANDS: Record<string, string>[] = [
+    { prompt: "login" },
+    { max_age: "1" },
+    { prompt: "select_account" },
+  ];
+  for (const changes of LOGIN_DEMANDS) {
+    it(`${String(new URLSearchParams(changes))} shows the login page, and gives its time`, async () => {
+      const { user, agent } = await createSession();
+      const getLoginTime = async () =>
+        (await party.obtainTokens(agent, { max_age: "10000" })).claims()?.auth_time ?? NaN;
+      const firstTime = await getLoginTime();
+      // `auth_time` counts seconds.
+      await sleep(1100);
+      assert.equal(await getLoginTime(), firstTime);
+      const { url, redeem } = await party.createRequest(changes);
+      const waiting = await agent.navigate(url);
+      assert.equal(waiting.page?.name, "login");
+      await deployment.logIn(user, agent);
+      await redeem((await agent.navigate(waiting.url)).url);
+      assert.ok((await getLoginTime()) > firstTime);
+    });
   }
 
   it("prompt=none accepts the hint of the session's user, and of no other", async () => {
@@ -270,12 +262,7 @@ describe("RP-Initiated Logout", { concurrency: 4 }, () => {
   const signHint = async (hint: string, alg: string, key: CryptoKey | Uint8Array) =>
     new SignJWT(decodeJwt(hint)).setProtectedHeader({ alg }).sign(key);
   /** Each has the changes to a complete request, and the query of its redirect, if it has one. */
-  const CASES: [
-    string,
-    (hint: string, uri: string) => Changes | Promise<Changes>,
-    string?,
-    object?,
-  ][] = [
+  const CASES: [string, (hint: string, uri: string) => Changes | Promise<Changes>, string?][] = [
     ["all parameters", () => ({}), "?state=s"],
     ["no state", () => ({ state: undefined }), ""],
     ["no redirect URI", () => ({ post_logout_redirect_uri: undefined })],
@@ -299,47 +286,35 @@ describe("RP-Initiated Logout", { concurrency: 4 }, () => {
         id_token_hint: await signHint(hint, "RS256", (await generateKeyPair("RS256")).privateKey),
       }),
     ],
-    [
-      "a client_id and an invalid hint",
-      () => ({ id_token_hint: "text", client_id: "example" }),
-      undefined,
-      RUST_SERVER_ONLY,
-    ],
+    ["a client_id and an invalid hint", () => ({ id_token_hint: "text", client_id: "example" })],
   ];
-  for (const [name, getChanges, query, options] of CASES) {
-    it(
-      `with ${name} asks the user, and ${query === undefined ? "stays" : "returns"}`,
-      options,
-      async () => {
-        const { agent } = await createSession();
-        const { id_token: hint = "" } = await party.obtainTokens(agent);
-        const uri = `${deployment.applicationUrl}/`;
-        const url = new URL(party.config.serverMetadata().end_session_endpoint ?? "");
-        const parameters = {
-          id_token_hint: hint,
-          post_logout_redirect_uri: uri,
-          state: "s",
-          ...(await getChanges(hint, uri)),
-        };
-        for (const [key, value] of Object.entries(parameters))
-          if (value) url.searchParams.set(key, value);
-        const { page } = await agent.navigate(url);
-        assert.deepEqual(page, {
-          name: "logout",
-          ...(query !== undefined && { returnUrl: uri + query }),
-        });
-        await party.obtainTokens(agent, { prompt: "none" });
-        await agent.post("account/logout", { isEverywhere: false });
-        await assert.rejects(party.obtainTokens(agent, { prompt: "none" }), {
-          error: "login_required",
-        });
-        const { url: end } = await agent.navigate(url);
-        assert.equal(
-          end.href,
-          query === undefined ? `${deployment.origin}/logged-out` : uri + query,
-        );
-      },
-    );
+  for (const [name, getChanges, query] of CASES) {
+    it(`with ${name} asks the user, and ${query === undefined ? "stays" : "returns"}`, async () => {
+      const { agent } = await createSession();
+      const { id_token: hint = "" } = await party.obtainTokens(agent);
+      const uri = `${deployment.applicationUrl}/`;
+      const url = new URL(party.config.serverMetadata().end_session_endpoint ?? "");
+      const parameters = {
+        id_token_hint: hint,
+        post_logout_redirect_uri: uri,
+        state: "s",
+        ...(await getChanges(hint, uri)),
+      };
+      for (const [key, value] of Object.entries(parameters))
+        if (value) url.searchParams.set(key, value);
+      const { page } = await agent.navigate(url);
+      assert.deepEqual(page, {
+        name: "logout",
+        ...(query !== undefined && { returnUrl: uri + query }),
+      });
+      await party.obtainTokens(agent, { prompt: "none" });
+      await agent.post("account/logout", { isEverywhere: false });
+      await assert.rejects(party.obtainTokens(agent, { prompt: "none" }), {
+        error: "login_required",
+      });
+      const { url: end } = await agent.navigate(url);
+      assert.equal(end.href, query === undefined ? `${deployment.origin}/logged-out` : uri + query);
+    });
   }
 });
 

@@ -15,7 +15,6 @@ import {
 import { readSubject, submitForm, waitForHeading, waitForResult } from "./support/device.js";
 import { createAttack } from "./support/journeys.js";
 import { runProgram } from "./support/programs.js";
-import { RUST_SERVER_ONLY } from "./support/server.js";
 
 const deployment = new Deployment();
 const registrarKeyFile = join(deployment.directory, "registrar.key");
@@ -43,6 +42,17 @@ describe("a page", { concurrency: CONCURRENCY }, () => {
     await submitForm(page, "Use this address", { Password: PASSWORD });
     assert.equal(await waitForResult(page), "Your account");
     assert.equal(await page.locator("b").innerText(), newEmail);
+  });
+
+  it("offers to try again after a cut in the check of its link", async () => {
+    await using device = await deployment.createDevice();
+    const url = await deployment.requestLink("sign-up", createAddress());
+    void device.network.cutAfter((path) => path === "/api/link/inspect");
+    const page = await device.open(url);
+    await page.getByRole("alert").getByText("cannot be reached").waitFor();
+    device.network.restore();
+    await submitForm(page, "Try again");
+    await page.getByRole("heading", { name: "Choose a password" }).waitFor();
   });
 
   it("says that another browser has a link, whether it was opened before or after", async () => {
@@ -109,27 +119,23 @@ describe("a page", { concurrency: CONCURRENCY }, () => {
   });
 
   for (const isReloaded of [false, true]) {
-    it(
-      `leads back to the application after its request has ended${isReloaded ? " and a reload" : ""}`,
-      RUST_SERVER_ONLY,
-      async () => {
-        await using device = await deployment.createDevice();
-        const { email, subject } = await deployment.createUser();
-        const page = await device.openApplication();
-        await waitForHeading(page, "Log in");
-        // The cookie of a request expires with it.
-        await device.context.clearCookies({ domain: "localhost", name: /^(?!login-browser$)/ });
-        await page.route("**/api/login", (route) => {
-          const body = route.request().postDataJSON() as object;
-          return route.continue({ postData: { ...body, authorizationRequest: "expired" } });
-        });
-        if (isReloaded) await page.reload();
-        await submitForm(page, "Log in", { "E-mail address": email, Password: PASSWORD });
-        await page.getByRole("link", { name: /^Continue to/ }).click();
-        await page.getByRole("link", { name: "Log in" }).click();
-        assert.equal(await readSubject(page), subject);
-      },
-    );
+    it(`leads back to the application after its request has ended${isReloaded ? " and a reload" : ""}`, async () => {
+      await using device = await deployment.createDevice();
+      const { email, subject } = await deployment.createUser();
+      const page = await device.openApplication();
+      await waitForHeading(page, "Log in");
+      // The cookie of a request expires with it.
+      await device.context.clearCookies({ domain: "localhost", name: /^(?!login-browser$)/ });
+      await page.route("**/api/login", (route) => {
+        const body = route.request().postDataJSON() as object;
+        return route.continue({ postData: { ...body, authorizationRequest: "expired" } });
+      });
+      if (isReloaded) await page.reload();
+      await submitForm(page, "Log in", { "E-mail address": email, Password: PASSWORD });
+      await page.getByRole("link", { name: /^Continue to/ }).click();
+      await page.getByRole("link", { name: "Log in" }).click();
+      assert.equal(await readSubject(page), subject);
+    });
   }
 });
 

@@ -56,8 +56,10 @@ function defineTests(database: DatabaseName): void {
   }
 
   async function countEvents(subject: string): Promise<number> {
-    const query = deployment.database.selectFrom("events").select("type");
-    return (await query.where("account_id", "=", subject).execute()).length;
+    // A login's event is in its session's row until that ends.
+    const query = sql`SELECT 1 FROM events WHERE account_id = ${subject}
+      UNION ALL SELECT 1 FROM sessions WHERE account_id = ${subject} AND is_event_pending = 1`;
+    return (await query.execute(deployment.database)).rows.length;
   }
 
   /** Makes the table of an instance that is away while `user` moves. */
@@ -386,7 +388,7 @@ function defineTests(database: DatabaseName): void {
       join(APP_DIRECTORY, "../../deploy/monitoring/login/alerts.yml"),
       "utf8",
     );
-    const selectors = rules.match(/\b(splitpass_login|nodejs)_\w+(\{(result|type)="\w+"\})?/g);
+    const selectors = rules.match(/\bsplitpass_login_\w+(\{(result|type)="\w+"\})?/g);
     for (const selector of selectors ?? assert.fail())
       assert.ok(text.includes(`\n${selector}`), selector);
     for (const series of [

@@ -9,7 +9,6 @@ import { after, before, describe, it, type TestContext } from "node:test";
 import { createTemporaryDirectory } from "../../../sdk/test/support/processes.js";
 import { Deployment, PASSWORD, waitUntil } from "./support/deployment.js";
 import { submitForm, waitForHeading } from "./support/device.js";
-import { RUST_SERVER_ONLY } from "./support/server.js";
 
 const SECRET = "0123456789abcdef";
 const APACHE_MODULES = process.env.APACHE_MODULES;
@@ -28,7 +27,7 @@ def start(): return client.authorize_redirect(url_for("finish", _external=True))
 def finish(): return "<h1>" + client.authorize_access_token()["userinfo"]["sub"]
 application.run("127.0.0.1", int(port))`;
 
-describe("with its default settings", { concurrency: true, ...RUST_SERVER_ONLY }, () => {
+describe("with its default settings", { concurrency: true }, () => {
   const deployment = new Deployment();
   before(async () => {
     await deployment.start({ database: "SQLite" });

@@ -62,7 +62,6 @@ class Run {
     }
     assert.ok(this.#endedSessions.length > 0);
     assert.ok(!this.#session?.tokens.some((each) => notices.tokens.has(getSessionId(each))));
-    assert.ok(!this.#agent.cookies.has("_session"), "oidc-provider has a session of its own");
   }
 
   #listActions(tab: Tab | undefined): Record<string, () => Promise<Tab>> {

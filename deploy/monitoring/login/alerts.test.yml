@@ -13,7 +13,7 @@ tests:
       - { series: 'splitpass_login_session_checks_total{result="unavailable"}', values: 0+1x40 }
       - { series: 'splitpass_login_request_duration_seconds_count{status="500"}', values: 0+1x40 }
       - { series: 'splitpass_login_request_duration_seconds_count{status="502"}', values: 0+0x40 }
-      - { series: 'nodejs_eventloop_lag_p99_seconds{job="splitpass-login"}', values: 0.02+0x40 }
+      - { series: 'splitpass_login_refusals_total{kind="lookup"}', values: 0+0x40 }
       - { series: 'splitpass_login_messages_total{result="deferred"}', values: 0+1x40 }
       - { series: 'splitpass_login_logout_notices_total{result="failed"}', values: 0+0x40 }
       - { series: 'splitpass_login_job_failures_total{task="expiry"}', values: 0+0x40 }
@@ -34,7 +34,7 @@ tests:
       - { series: 'splitpass_login_session_checks_total{result="unavailable"}', values: 0+60x40 }
       - { series: 'splitpass_login_request_duration_seconds_count{status="500"}', values: 0+60x40 }
       - { series: 'splitpass_login_request_duration_seconds_count{status="502"}', values: 0+5x40 }
-      - { series: 'nodejs_eventloop_lag_p99_seconds{job="splitpass-login"}', values: 0.5+0x40 }
+      - { series: 'splitpass_login_refusals_total{kind="lookup"}', values: 0+60x40 }
       - { series: 'splitpass_login_messages_total{result="deferred"}', values: 0+10x40 }
       - { series: 'splitpass_login_logout_notices_total{result="failed"}', values: 0+1x40 }
       - { series: 'splitpass_login_job_failures_total{task="expiry"}', values: 0+12x40 }

@@ -31,11 +31,11 @@ groups:
         annotations:
           summary: "The login service cannot reach its relay, so pages contact the operators directly."
       - alert: SplitpassLoginOverloaded
-        expr: nodejs_eventloop_lag_p99_seconds{job="splitpass-login"} > 0.2
+        expr: sum by (instance) (rate(splitpass_login_refusals_total[5m])) > 0
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "An instance of the login service has no spare CPU time. Add instances."
+          summary: "An instance of the login service refuses logins. Add instances, or check its database."
       - alert: SplitpassLoginMailFailing
         expr: >-
           sum(rate(splitpass_login_messages_total{result!="sent"}[10m]))

@@ -1,17 +1,13 @@
-// Runs the service with a development cluster, its relay and a local inbox, until SIGINT or SIGTERM.
+// Runs the service with a development cluster and a local inbox, until SIGINT or SIGTERM.
 
-import { spawn } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdirSync, writeFileSync } from "node:fs";
+import { existsSync, mkdirSync, readFileSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
 import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
 import { parseArgs } from "node:util";
 
-import express from "express";
-
-import { type ConfigFile, createSecrets, readConfig, readTextFile } from "../server/config.js";
-import { createDatabase } from "../server/database.js";
-import { startServer } from "../server/server.js";
 import { Inbox } from "./inbox.js";
 
 const { values } = parseArgs({
@@ -27,9 +23,9 @@ const [inboxPort, mailPort, applicationPort] = [port + 1, port + 2, port + 3];
 const configPath = join(directory, "login.json");
 
 /** Keeps the keys that the user has edited or added. The ports follow the command line. */
-function writeConfig(relay: string): void {
+function writeConfig(): { origin: string; secretsFile?: string } {
   const applicationUrl = `http://127.0.0.1:${applicationPort}`;
-  const config: ConfigFile = {
+  const config = {
     clusterFile: "cluster/cluster.json",
     registrarKeyFile: "cluster/registrar.key",
     clients: [
@@ -40,51 +36,63 @@ function writeConfig(relay: string): void {
         post_logout_redirect_uris: [`${applicationUrl}/`],
       },
     ],
-    ...(existsSync(configPath) && (JSON.parse(readTextFile(configPath)) as object)),
+    ...(existsSync(configPath) &&
+      (JSON.parse(new TextDecoder().decode(readFileSync(configPath))) as object)),
     origin: `http://localhost:${port}`,
     port,
-    relay,
+    // Earlier releases wrote it. The service has its own.
+    relay: undefined,
     mail: { url: `smtp://127.0.0.1:${mailPort}`, from: "login@example.com" },
   };
   writeFileSync(configPath, `${JSON.stringify(config, null, 2)}\n`);
+  return config;
+}
+
+const stopRequests: Promise<unknown>[] = [once(process, "SIGINT"), once(process, "SIGTERM")];
+
+/** Waits until `program` prints `readyText`, and returns the function that stops it. */
+async function startProgram(program: string, args: string[], readyText: string) {
+  const child = spawn(program, args, { stdio: ["ignore", "pipe", "inherit"] });
+  process.on("exit", () => child.kill());
+  const exit = once(child, "exit");
+  stopRequests.push(exit);
+  const ready = new Promise<true>((resolve) => {
+    createInterface(child.stdout).on("line", (line) => line.includes(readyText) && resolve(true));
+  });
+  if ((await Promise.race([ready, ...stopRequests])) !== true) process.exit(1);
+  return () => (child.kill(), exit);
 }
 
 process.umask(0o077);
 mkdirSync(directory, { recursive: true });
 const location = ["--dir", join(directory, "cluster"), "--base-port", values["base-port"]];
-const cluster = spawn(process.env.SPLITPASS_BINARY ?? "splitpass", ["dev", ...location], {
-  stdio: ["ignore", "pipe", "inherit"],
-});
-process.on("exit", () => cluster.kill());
-const clusterExit = once(cluster, "exit");
-const stopRequest = Promise.race([once(process, "SIGINT"), once(process, "SIGTERM"), clusterExit]);
-
 // The cluster prints its relay's URL when all of its processes are ready.
-const relayUrl = new Promise<string>((resolve) => {
-  createInterface(cluster.stdout).on("line", (line) => {
-    const url = /relay: "(.+)"/.exec(line)?.[1];
-    if (url) resolve(url);
-  });
+const stopCluster = await startProgram(
+  process.env.SPLITPASS_BINARY ?? "splitpass",
+  ["dev", ...location],
+  "relay: ",
+);
+
+const { origin, secretsFile = "secrets.json" } = writeConfig();
+const program = process.env.SPLITPASS_LOGIN_BINARY ?? "splitpass-login";
+const command = existsSync(resolve(directory, secretsFile)) ? "create-database" : "create-secrets";
+execFileSync(program, [command, "--config", configPath], {
+  stdio: ["ignore", "ignore", "inherit"],
 });
-const relay = await Promise.race([relayUrl, stopRequest]);
-if (typeof relay !== "string") process.exit(1);
-writeConfig(relay);
-const config = readConfig(configPath);
-if (!existsSync(config.secretsFile)) createSecrets(config.secretsFile);
-await createDatabase(config.database);
 
 const inbox = new Inbox();
 await inbox.listen(mailPort);
-const inboxPage = express().get("/", (_, response) => response.send(inbox.renderPage()));
+const inboxPage = createServer((_, response) =>
+  response.setHeader("content-type", "text/html; charset=utf-8").end(inbox.renderPage()),
+);
 await once(inboxPage.listen(inboxPort, "127.0.0.1"), "listening");
-const stopServer = await startServer(config);
-console.log(`Login service  ${config.origin}
+const stopService = await startProgram(program, ["serve", "--config", configPath], "Serving");
+console.log(`Login service  ${origin}
 Inbox          http://localhost:${inboxPort}
 Configuration  ${configPath}
 Press Ctrl-C to stop.`);
 
-await stopRequest;
-await stopServer();
-cluster.kill();
-await clusterExit;
-process.exit();
+await Promise.race(stopRequests);
+const [status] = (await stopService()) as [number | null];
+await stopCluster();
+process.exit(status ?? 1);

@@ -29,13 +29,7 @@ import { importLegacyFile, type LegacyUser, writeLegacyFile } from "./legacy.js"
 import type { Routes } from "./network.js";
 import { startPostgresql } from "./postgresql.js";
 import { NoticeReceiver } from "./notices.js";
-import {
-  APP_DIRECTORY,
-  type Instance,
-  IS_NODE_SERVER,
-  runServerCommand,
-  startInstance,
-} from "./server.js";
+import { APP_DIRECTORY, type Instance, runServerCommand, startInstance } from "./server.js";
 import { CLIENT_SECRET, UserAgent } from "./user-agent.js";
 
 export { NEW_PASSWORD, PASSWORD, waitUntil } from "../../../../sdk/test/support/processes.js";
@@ -72,7 +66,7 @@ interface Options {
   argon2Profile?: "default";
   /** Each is a further client, with these changes to `example`. */
   clientVariants?: object[];
-  /** Whether `relay` names another process, which `stopRelay` stops. Default: only for Node.js. */
+  /** Whether `relay` names another process, which `stopRelay` stops. Default: `false`. */
   hasExternalRelay?: boolean;
   /** Default: the development key, which has every action. */
   registrarKeyFile?: string;
@@ -109,7 +103,7 @@ export class Deployment {
     clusterArguments = [],
     argon2Profile,
     clientVariants = [],
-    hasExternalRelay = IS_NODE_SERVER,
+    hasExternalRelay = false,
     registrarKeyFile,
     legacyUsers,
     derivesDecoyFraction = false,

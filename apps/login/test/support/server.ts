@@ -1,4 +1,4 @@
-// The server under test. SPLITPASS_LOGIN_BINARY names its program, by default the Node.js one.
+// The server under test. SPLITPASS_LOGIN_BINARY names its program.
 
 import { join, resolve } from "node:path";
 
@@ -14,11 +14,8 @@ export const APP_DIRECTORY = resolve(import.meta.dirname, "../..");
 export const ROOT_DIRECTORY = resolve(APP_DIRECTORY, "../..");
 export const SERVER_PROGRAM = resolve(
   ROOT_DIRECTORY,
-  process.env.SPLITPASS_LOGIN_BINARY ?? join(APP_DIRECTORY, "dist/server/main.js"),
+  process.env.SPLITPASS_LOGIN_BINARY ?? "target/debug/splitpass-login",
 );
-export const IS_NODE_SERVER = SERVER_PROGRAM.endsWith(".js");
-/** The options of a test that the Node.js server fails. */
-export const RUST_SERVER_ONLY = { skip: IS_NODE_SERVER && "needs the Rust server" };
 
 /** Runs a command in `directory`, and rejects with its `code` and `stderr` unless it succeeds. */
 export function runServerCommand(directory: string, ...args: string[]) {

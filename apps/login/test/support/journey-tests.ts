@@ -6,10 +6,10 @@ import { after, before, describe, it } from "node:test";
 
 import type { Page } from "playwright-core";
 
-import { CONCURRENCY, type DatabaseName, DATABASES, Deployment } from "./support/deployment.js";
-import { type Device, fillForm, readSubject, submitForm, waitForResult } from "./support/device.js";
-import { type Journey, JOURNEYS } from "./support/journeys.js";
-import { createLegacyUser } from "./support/legacy.js";
+import { CONCURRENCY, type DatabaseName, DATABASES, Deployment } from "./deployment.js";
+import { type Device, fillForm, readSubject, submitForm, waitForResult } from "./device.js";
+import { type Journey, JOURNEYS } from "./journeys.js";
+import { createLegacyUser } from "./legacy.js";
 
 const APPLICATION = "Example application";
 
@@ -59,7 +59,7 @@ async function resume(device: Device, journey: Journey, url: string): Promise<Pa
   return page;
 }
 
-function defineTests(database: DatabaseName, databaseIndex: number): void {
+export function defineJourneyTests(database: DatabaseName): void {
   const deployment = new Deployment();
   const legacyUsers = Array.from({ length: 40 }, (_, index) => createLegacyUser(index));
   before(() => deployment.start({ database, legacyUsers, clusterArguments: ["--sign-up=grant"] }));
@@ -90,7 +90,11 @@ function defineTests(database: DatabaseName, databaseIndex: number): void {
       // Each database takes every other request. The tab is closed too, so its memory is lost.
       it(`${name} survives a network cut after any request`, async (context) => {
         let cutCount = 0;
-        for (let lastIndex = databaseIndex; ; lastIndex += DATABASES.length, cutCount++) {
+        for (
+          let lastIndex = DATABASES.indexOf(database);
+          ;
+          lastIndex += DATABASES.length, cutCount++
+        ) {
           await using device = await deployment.createDevice();
           const journey = await startJourney(device, legacyUsers, true);
           const url = journey.page.url();
@@ -121,8 +125,3 @@ function defineTests(database: DatabaseName, databaseIndex: number): void {
     }
   });
 }
-
-describe("journeys", { concurrency: true }, () => {
-  for (const [index, database] of DATABASES.entries())
-    describe(`in ${database}`, { concurrency: 1 }, () => defineTests(database, index));
-});

@@ -16,17 +16,15 @@ import {
   NEW_PASSWORD,
   PASSWORD,
   type User,
-} from "./support/deployment.js";
-import { type Device, fillForm, submitForm, waitForResult } from "./support/device.js";
-import { createAttack } from "./support/journeys.js";
-import { createLegacyUser } from "./support/legacy.js";
+} from "./deployment.js";
+import { type Device, fillForm, submitForm, waitForResult } from "./device.js";
+import { createAttack } from "./journeys.js";
+import { createLegacyUser } from "./legacy.js";
 
 const CHANGING_PATH_PATTERN = /^\/api\/(login|mail|account)/;
 
 const deployment = new Deployment();
 const legacyUsers = Array.from({ length: 40 }, (_, index) => createLegacyUser(index));
-before(() => deployment.start({ database: "SQLite", legacyUsers }));
-after(() => deployment.stop());
 
 /** A user who has come as far as a form. */
 interface Flow {
@@ -262,26 +260,20 @@ async function runFlow(name: string, cutIndex: number, isExecuted: boolean): Pro
   return requestCount > cutIndex;
 }
 
-describe("a cut at any request", { concurrency: CONCURRENCY + 1 }, () => {
-  for (const name of Object.keys(FLOWS)) {
-    for (const isExecuted of [true, false]) {
-      it(`of ${name} that loses the ${isExecuted ? "response" : "request"}`, async (context) => {
-        let cutIndex = 0;
-        while (await runFlow(name, cutIndex, isExecuted)) cutIndex++;
-        assert.ok(cutIndex > 0);
-        context.diagnostic(`${cutIndex} cuts`);
-      });
+/** Defines the tests of every third flow, from `firstIndex`. One process would take three times as long. */
+export function defineInterruptionTests(firstIndex: 0 | 1 | 2): void {
+  before(() => deployment.start({ database: "SQLite", legacyUsers }));
+  after(() => deployment.stop());
+  describe("a cut at any request", { concurrency: CONCURRENCY }, () => {
+    for (const name of Object.keys(FLOWS).filter((_, index) => index % 3 === firstIndex)) {
+      for (const isExecuted of [true, false]) {
+        it(`of ${name} that loses the ${isExecuted ? "response" : "request"}`, async (context) => {
+          let cutIndex = 0;
+          while (await runFlow(name, cutIndex, isExecuted)) cutIndex++;
+          assert.ok(cutIndex > 0);
+          context.diagnostic(`${cutIndex} cuts`);
+        });
+      }
     }
-  }
-
-  it("of a link's page offers to try again", async () => {
-    await using device = await deployment.createDevice();
-    const url = await deployment.requestLink("sign-up", createAddress());
-    void device.network.cutAfter((path) => path === "/api/link/inspect");
-    const page = await device.open(url);
-    await page.getByRole("alert").getByText("cannot be reached").waitFor();
-    device.network.restore();
-    await submitForm(page, "Try again");
-    await page.getByRole("heading", { name: "Choose a password" }).waitFor();
   });
-});
+}

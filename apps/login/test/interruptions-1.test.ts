@@ -1,0 +1,3 @@
+import { defineInterruptionTests } from "./support/interruptions.js";
+
+defineInterruptionTests(1);

@@ -1,0 +1,5 @@
+import { describe } from "node:test";
+
+import { defineJourneyTests } from "./support/journey-tests.js";
+
+describe("journeys in SQLite", () => defineJourneyTests("SQLite"));
