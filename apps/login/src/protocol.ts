@@ -90,7 +90,7 @@ export interface Api {
   "recovery/start": [{ email: string }, { username: string; canRecover: boolean }];
   report: [{ email: string; failure: "wrong_password" | "throttled" | "unavailable" }, Empty];
   challenge: [Empty, Challenge];
-  /** `location` completes the `authorizationRequest`, as its page's `returnPath` also does. */
+  /** `location` completes the `authorizationRequest`, and ends it if `isCodeSettled`. */
   login: [LoginProof & LoginContext, AccountSummary & { location?: string }];
   mail: [{ kind: MailKind; email: string; returnPath: string }, Empty];
   "link/inspect": [

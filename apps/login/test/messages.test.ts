@@ -55,6 +55,22 @@ describe("a page", { concurrency: CONCURRENCY }, () => {
     await page.getByRole("heading", { name: "Choose a password" }).waitFor();
   });
 
+  it("continues to the application after its question about the recovery code", async () => {
+    await using device = await deployment.createDevice();
+    const { email, subject } = await deployment.createUser();
+    const account = deployment.database.updateTable("accounts").where("id", "=", subject);
+    await account.set({ requested_code_serial: 2 }).execute();
+    const page = await device.openApplication();
+    await submitForm(page, "Log in", { "E-mail address": email, Password: PASSWORD });
+    await waitForHeading(page, "Do you have your recovery code?");
+    await page.goto(
+      await page
+        .getByRole("link", { name: "Ask me next time" })
+        .evaluate((link: HTMLAnchorElement) => link.href),
+    );
+    assert.equal(await waitForResult(page), "Example application");
+  });
+
   it("says that another browser has a link, whether it was opened before or after", async () => {
     await using device = await deployment.createDevice();
     await using other = await deployment.createDevice();

@@ -12,7 +12,7 @@ import {
   hasCode,
   post,
 } from "./api.js";
-import { announceSession } from "./tab.js";
+import { announceSession, hasOtherTabLoggedIn } from "./tab.js";
 
 export interface LoginResult {
   account: AccountSummary;
@@ -93,7 +93,14 @@ export async function startSession(
   admission?: Admission,
 ): Promise<LoginResult> {
   const { proof, recoveryCode } = await provePassword(username, password, admission);
-  const { location, ...account } = await post("login", { ...proof, ...context });
+  // A request must outlast the view of a recovery code, after which the page's return path completes it.
+  const authorizationRequest =
+    recoveryCode || hasOtherTabLoggedIn ? undefined : context?.authorizationRequest;
+  const { location, ...account } = await post("login", {
+    ...proof,
+    ...context,
+    authorizationRequest,
+  });
   announceSession(account);
   return { account, location, recoveryCode };
 }

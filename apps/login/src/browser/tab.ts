@@ -16,6 +16,10 @@ type Identity = Pick<AccountSummary, "username"> & Partial<Pick<AccountSummary, 
 /** Carries the identity of each new session, or `null` after a logout. */
 const sessionChannel = new BroadcastChannel("login-session");
 
+/** Such a tab may have completed this page's authorization request, which must get only one response. */
+export let hasOtherTabLoggedIn = false;
+sessionChannel.addEventListener("message", ({ data }) => (hasOtherTabLoggedIn ||= data !== null));
+
 export function announceSession(account: Identity | null): void {
   sessionChannel.postMessage(account && { username: account.username, email: account.email });
 }

@@ -182,6 +182,8 @@ pub(super) async fn log_in(
         .authorization_request
         .and_then(|text| finish_authorization(&service, &text, session));
     let (location, cookie) = redirect.map(|it| (it.location, it.cookie)).unzip();
+    // The page first asks about an unsettled code, and then needs the request for its return path.
+    let cookie = cookie.filter(|_| codes.is_settled());
     let cookies = new_session.format_cookies(&service.config, store).into_iter().chain(cookie);
     let reply = LoginReply { account: session.summarize(store, &login.username, *codes), location };
     Ok((AppendHeaders(cookies.map(|value| (SET_COOKIE, value))), Json(reply)).into_response())
