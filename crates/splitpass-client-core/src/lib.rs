@@ -23,7 +23,6 @@ mod login;
 mod migration_key;
 mod operation;
 mod options;
-mod outage;
 mod platform;
 mod policy;
 mod quorum;

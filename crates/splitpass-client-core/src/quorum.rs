@@ -1,10 +1,7 @@
 //! Agreement of three operators: on a signed statement, or on an unsigned answer.
 
-use std::future::pending;
-use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::{Either, select};
 use splitpass_protocol::cluster::{AcceptedEpochs, KeyPolicy};
 use splitpass_protocol::message::{Refusal, Request, Response};
 use splitpass_protocol::statement::{Certified, OperatorSignature, Signable};
@@ -15,8 +12,6 @@ use splitpass_protocol::{Epochs, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 use super::delivery::{ConnectionPolicy, Mode};
 use super::exchange::{Event, Exchange, OperatorReply};
 use super::operation::{Failure, Operation};
-use super::outage::wait_for_outages;
-use super::platform::PlatformFuture;
 
 /// Each operator's latest unsigned answer, with the epochs that it had recorded.
 pub(super) type Votes<V> = [Option<(V, Epochs)>; OPERATOR_COUNT];
@@ -150,9 +145,6 @@ pub(super) async fn collect_votes_until<V: Copy + PartialEq>(
 }
 
 /// Waits until all five `votes` are equal and no operator has fenced another, but at most for `timeout`.
-///
-/// Four suffice if they report an outage of the fifth, and the operation has had no reply from that.
-/// It then lacks the write after `timeout` too.
 pub(super) async fn wait_for_unanimity<V: Copy + PartialEq>(
     exchange: &mut Exchange,
     read_vote: impl Fn(&Response) -> Option<(V, Epochs)>,
@@ -161,35 +153,13 @@ pub(super) async fn wait_for_unanimity<V: Copy + PartialEq>(
 ) {
     let end_time = exchange.get_time() + timeout;
     exchange.driver.scheduler.conditions.connection_policy = ConnectionPolicy::NEVER;
-    let (silent, all) =
-        (exchange.operation.list_silent_operators(), OperatorSet::from_fn(|_| true));
-    let mut query: PlatformFuture<_> =
-        match silent.count() == 1 && exchange.operation.get_operators() == all {
-            true => Box::pin(wait_for_outages(exchange.operation.clone(), all - silent, silent)),
-            false => Box::pin(pending()),
+    while find_common_vote(&votes, OperatorSet::from_fn(|_| true)).is_none() {
+        let Some(reply) = exchange.wait_for_late_reply(Mode::Blocked, end_time).await else {
+            let remaining = end_time.saturating_sub(exchange.get_time());
+            return exchange.operation.get_platform().sleep(remaining).await;
         };
-    let mut outages = OperatorSet::default();
-    loop {
-        let silent = exchange.operation.list_silent_operators();
-        if find_common_vote(&votes, if silent == outages { all - outages } else { all }).is_some() {
-            return;
-        }
-        let next_reply = pin!(async {
-            let reply = exchange.wait_for_late_reply(Mode::Blocked, end_time).await;
-            if reply.is_none() {
-                let remaining = end_time.saturating_sub(exchange.get_time());
-                exchange.operation.get_platform().sleep(remaining).await;
-            }
-            reply
-        });
-        match select(next_reply, &mut query).await {
-            Either::Left((None, _)) => return,
-            Either::Left((Some(reply), _)) => {
-                let vote = &mut votes[reply.operator.to_offset()];
-                *vote = reply.result.ok().and_then(|response| read_vote(&response)).or(*vote);
-            }
-            Either::Right((reported, _)) => (outages, query) = (reported, Box::pin(pending())),
-        }
+        let vote = &mut votes[reply.operator.to_offset()];
+        *vote = reply.result.ok().and_then(|response| read_vote(&response)).or(*vote);
     }
 }
 

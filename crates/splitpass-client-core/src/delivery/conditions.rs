@@ -36,6 +36,8 @@ pub struct Conditions {
     /// Whether a sealed datagram has arrived within [`DATAGRAM_PATH_LIFETIME`], or a shedding hint in
     /// this phase. UDP then works for this client.
     pub has_datagram_path: bool,
+    /// Whether a node has shed a datagram in this phase.
+    pub has_shed_datagram: bool,
     /// Whether the relay has delivered a reply in this phase.
     pub has_relay_reply: bool,
     pub connection_policy: ConnectionPolicy,

@@ -32,8 +32,9 @@ impl Scheduler {
         if self.list_operators(is_shed).count() >= THRESHOLD {
             return None;
         }
-        let (silent_since, offset) =
-            candidates.filter(|it| !is_shed(&self.deliveries[it.1])).min_by_key(|it| it.0)?;
+        let (silent_since, offset) = candidates
+            .filter(|it| !self.deliveries[it.1].is_overloaded(&self.conditions))
+            .min_by_key(|it| it.0)?;
         let mut delay = self.get_timeout() / 3;
         // One route that has needed a connection makes a second likely.
         if self.deliveries.iter().any(|it| it.route.needs_connection()) {

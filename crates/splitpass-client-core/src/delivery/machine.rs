@@ -265,7 +265,8 @@ impl Delivery {
             }
             ReplyBody::Hint(hint) => {
                 self.silence.has_hint |= hint != Hint::Unreachable;
-                conditions.has_datagram_path |= is_shed && carrier == Datagram;
+                conditions.has_shed_datagram |= is_shed && carrier == Datagram;
+                conditions.has_datagram_path |= conditions.has_shed_datagram;
                 // A node may shed alone, so `conditions` decide whether it gets copies.
                 if !matches!((hint, carrier), (Hint::Overloaded, Datagram)) {
                     schedule.state = State::Stopped;
@@ -497,6 +498,12 @@ impl Delivery {
     pub(super) fn is_shed(&self) -> bool {
         self.silence.is_shed
             [if self.allowed[0][Datagram as usize] { Datagram } else { Relay } as usize]
+    }
+
+    /// Returns whether a datagram from the node shows that its silence is an overload.
+    pub(super) fn is_overloaded(&self, conditions: &Conditions) -> bool {
+        self.silence.is_shed[Datagram as usize]
+            || conditions.has_shed_datagram && self.has_datagram_reply
     }
 
     pub(super) fn has_recent_datagram(&self, now: Duration) -> bool {

@@ -7,6 +7,7 @@ mod cleanup;
 mod decision;
 mod handshake;
 mod older_keys;
+mod outage;
 mod pending_proofs;
 mod state;
 
@@ -43,6 +44,7 @@ use self::decision::{
 use self::handshake::{Candidate, ElementOrigin, MIN_TIME_AFTER_SEARCH, SearchResult};
 pub(super) use self::handshake::{Handshake, UndecidedAttempt};
 use self::older_keys::{split_keys, try_older_keys};
+use self::outage::wait_for_outages;
 pub(super) use self::pending_proofs::ProofCache;
 use self::pending_proofs::deliver_proofs;
 use self::state::{Context, Phase, Rejection, Reply, Stage, State};
@@ -50,7 +52,6 @@ use super::delivery::Scheduler;
 use super::device::Device;
 use super::exchange::{Event, Exchange, OperatorReply};
 use super::operation::{Failure, Operation};
-use super::outage::wait_for_outages;
 use super::quorum::{SignatureCollector, TicketRefusals};
 use super::{ClientError, DeviceState, PlatformFuture, Ticket};
 

@@ -230,6 +230,8 @@ impl Delivery {
             {
                 return None;
             }
+            // In an overload an unanswered retry was shed, and its copy would be too.
+            (Datagram, _) if conditions.has_shed_datagram && timeout_count > 0 => return None,
             // A node takes the third copy of a first request to mean that its client needs the reply.
             (Datagram, _) if !is_blocked && count >= 2 && request.packet.get_id().counter == 0 => {
                 return None;

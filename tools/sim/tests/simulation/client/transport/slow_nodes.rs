@@ -72,6 +72,47 @@ fn login_beside_two_slow_operators_opens_no_connection_and_sends_at_most_15_pack
 }
 
 #[test]
+fn node_that_delays_or_sheds_one_round_costs_only_the_round_trips_to_the_fifth_operator() {
+    let fixture = Fixture::new(10);
+    fixture.set_round_trips(ROUND_TRIPS_MS);
+    fixture.pause(get_name(1));
+    for (slow_operator, counter, is_shed) in iproduct!(2..=4, [0, 1], [false, true]) {
+        fixture.intercept_packets(move |network, it| {
+            match it.destination == get_name(slow_operator) && get_counter(&it) >= counter {
+                true if is_shed => answer_with_hint(&it, Hint::Overloaded),
+                true => drop_packet(),
+                false => network.transmit_packet(it),
+            }
+        });
+        let duration = fixture.measure_login(&fixture.create_routed_client(Udp::Open, None));
+        assert!(
+            duration < 220 * MILLISECOND,
+            "{slow_operator}, {counter}, {is_shed}: {duration:?}"
+        );
+    }
+}
+
+/// Operator 2 answers only the first start, and operator 3 has a hint only for that.
+#[test]
+fn login_without_a_quorum_sends_overloaded_nodes_few_datagrams_and_no_connection() {
+    for seed in 0..8 {
+        let fixture = Fixture::new(seed);
+        let capture = fixture.intercept_packets(|network, it| {
+            match (it.destination.operator.get(), get_counter(&it)) {
+                (2, 0) | (4 | 5, _) => network.transmit_packet(it),
+                (3, 0) => answer_with_hint(&it, Hint::Overloaded),
+                _ => drop_packet(),
+            }
+        });
+        let client = fixture.create_routed_client(Udp::Open, None);
+        fixture.log_in_with(&client, PASSWORD, None).0.unwrap_err();
+        assert_eq!(capture.list_receivers(Carrier::Https), [1]);
+        let counts = capture.list_receivers(Carrier::Datagram).into_iter().counts();
+        assert!(counts[&2] <= 8 && counts[&3] <= 8, "seed {seed}: {counts:?}");
+    }
+}
+
+#[test]
 fn third_slow_operator_gets_no_connection_within_a_third_of_the_timeout() {
     let fixture = Fixture::new(1);
     let capture =

@@ -107,21 +107,3 @@ fn node_that_refuses_halves_gets_the_whole_write() {
         );
     }
 }
-
-#[test]
-fn change_waits_for_a_lease_unless_four_operators_report_an_outage_of_a_silent_fifth() {
-    let measure = |inject_fault: fn(&Fixture)| {
-        let fixture = Fixture::new(4);
-        inject_fault(&fixture);
-        fixture.advance_time(OUTAGE_DURATION);
-        measure_change(&fixture, &create_client(&fixture, false))
-    };
-    assert!(measure(|it| it.pause(get_name(1))) < 15 * ROUND_TRIP);
-    // It answers only the client, only its peers, or a second one is absent too.
-    let faults: [fn(&Fixture); 3] = [
-        |it| it.partition(&[get_name(1)]),
-        |it| it.delay_requests(|operator, _| delay_if(operator == 1, NEVER)),
-        |it| [1, 2].into_iter().for_each(|operator| it.pause(get_name(operator))),
-    ];
-    assert!(faults.map(measure).iter().all(|duration| *duration > LEASE_DURATION));
-}
