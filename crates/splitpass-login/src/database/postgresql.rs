@@ -33,15 +33,12 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A firewall or a failover can make an idle connection silent.
 const MAX_IDLE_DURATION: Duration = Duration::from_secs(5);
 
-/// The second timeout releases the locks of an instance that is paused or cut off.
+/// The second timeout releases the locks of an instance that is paused or cut off. Each query has
+/// an index, which the planner would skip with outdated statistics or a plan for an empty table.
 const BEGIN: &str = "BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL statement_timeout = 5000;
-    SET LOCAL idle_in_transaction_session_timeout = 5000; SET LOCAL client_min_messages = warning";
-/// A kept plan may have been made for an empty table.
-const BEGIN_CALL: &str = concatcp!(
-    BEGIN,
-    "; SET LOCAL jit = off; SET LOCAL enable_seqscan = off;
-    SET LOCAL plan_cache_mode = force_generic_plan"
-);
+    SET LOCAL idle_in_transaction_session_timeout = 5000; SET LOCAL client_min_messages = warning;
+    SET LOCAL jit = off; SET LOCAL enable_seqscan = off";
+const BEGIN_CALL: &str = concatcp!(BEGIN, "; SET LOCAL plan_cache_mode = force_generic_plan");
 /// One locked row must not hold back the other calls of a batch.
 const BEGIN_BATCH: &str = concatcp!(BEGIN_CALL, "; SET LOCAL lock_timeout = 500");
 const BEGIN_MIGRATION: &str = "BEGIN ISOLATION LEVEL READ COMMITTED;

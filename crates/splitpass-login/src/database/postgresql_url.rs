@@ -10,7 +10,7 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::tls::{TlsOptions, build_tls_config};
 
-const OWN_PARAMETERS: [&str; 5] = ["prepare", "sslmode", "sslrootcert", "sslcert", "sslkey"];
+const OWN_PARAMETERS: [&str; 6] = ["prepare", "ssl", "sslmode", "sslrootcert", "sslcert", "sslkey"];
 
 pub(super) struct ConnectionOptions {
     /// One for each host.
@@ -23,6 +23,7 @@ pub(super) struct ConnectionOptions {
 }
 
 /// Every `sslmode` but `disable` and `no-verify` requires a valid certificate for the host.
+/// Releases up to 0.4.1 also read `ssl`.
 /// `PGUSER`, `PGPASSWORD`, `PGDATABASE` and `PGSSLMODE` supply what the URL omits.
 pub(super) fn parse_url(url: &str) -> anyhow::Result<ConnectionOptions> {
     let (base, query) = url.split_once('?').unwrap_or((url, ""));
@@ -36,11 +37,14 @@ pub(super) fn parse_url(url: &str) -> anyhow::Result<ConnectionOptions> {
     let prepares_batches = own_parameters.remove("prepare").map_or(Ok(false), |text| text.parse());
     let prepares_batches = prepares_batches.context("`prepare` in `database` is invalid")?;
     let get_parameter = |name: &str| own_parameters.get(name).map(|value| value.to_string());
-    let mode = get_parameter("sslmode").or_else(|| read_variable("PGSSLMODE"));
+    let mode = get_parameter("sslmode")
+        .or_else(|| get_parameter("ssl"))
+        .or_else(|| read_variable("PGSSLMODE"));
     let has_tls = match mode.as_deref() {
         None => !own_parameters.is_empty(),
-        Some("disable") => false,
+        Some("disable" | "false" | "0") => false,
         Some("prefer" | "require" | "verify-ca" | "verify-full" | "no-verify") => true,
+        Some("true" | "1") => true,
         Some(mode) => bail!("the URL in `database` has the unknown sslmode {mode:?}"),
     };
     let urls = split_hosts(base).into_iter().map(|url| format!("{url}?{}", query.join("&")));
@@ -85,4 +89,26 @@ fn build_config(url: &str, has_tls: bool) -> anyhow::Result<Config> {
 
 fn read_variable(name: &str) -> Option<String> {
     std::env::var(name).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_host_gets_the_credentials_and_the_mode() {
+        for (query, expected) in [
+            ("sslmode=disable", SslMode::Disable),
+            ("sslmode=prefer", SslMode::Require),
+            ("ssl=true&prepare=true", SslMode::Require),
+        ] {
+            let url = format!("postgres://login:a,%2Fb@first:1,[::1]:2/name?{query}");
+            let configs = parse_url(&url).unwrap().configs;
+            assert_eq!(configs.iter().map(Config::get_ports).collect::<Vec<_>>(), [[1], [2]]);
+            for config in configs {
+                assert_eq!(config.get_password(), Some(&b"a,/b"[..]));
+                assert_eq!((config.get_dbname(), config.get_ssl_mode()), (Some("name"), expected));
+            }
+        }
+    }
 }

@@ -12,7 +12,8 @@ use tokio::sync::{Mutex, OwnedMutexGuard, oneshot};
 use super::{DatabaseError, Output, Result, Row, UNIQUE_VIOLATION, Value};
 
 const SETTINGS: &str = "PRAGMA busy_timeout = 5000; PRAGMA journal_mode = WAL;
-    PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON; PRAGMA secure_delete = ON";
+    PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON; PRAGMA secure_delete = ON;
+    PRAGMA cache_size = -65536";
 const STATEMENT_CACHE_SIZE: usize = 256;
 
 pub(super) struct Connections {
