@@ -1,0 +1,86 @@
+# The login service's database
+
+## Problem
+
+One PostgreSQL primary must carry 30,000 logins a second, so the goal is 0.2 ms of its CPU time for each. It must do so behind PgBouncer, under an administrator's
+defaults, and through a standby's absence or promotion. SQLite stays the default.
+
+**The goal was not reached on the machine at hand:** 0.25 ms at 6,000 logins a second, and 0.20 to 0.23 with `prepare=true`. The prototype, which had measured 0.11 ms on a
+quieter machine at 30,000 a second, took 0.18 in alternating runs here.
+
+## Design
+
+Queries are written once, in PostgreSQL's dialect, and three rewrites give SQLite's. A query builder was rejected, because the costly queries need `unnest` and `LATERAL`
+anyway. Only those are written twice: concurrent calls share one statement in PostgreSQL, and one transaction in SQLite.
+
+Nothing depends on a connection's state. Each statement is pipelined between a `BEGIN` with `SET LOCAL` and a `COMMIT`, in one round trip. That gives every statement its timeouts
+behind a pooler, and `READ COMMITTED` under a serializable default.
+
+## Where PostgreSQL's time goes
+
+A temporary harness sent a login's four queries through the service's batchers: the lookup, the session's insert, and the code's read and insert. It drew uniformly from 4 million
+accounts, with Poisson arrivals, for 6 s. PostgreSQL 15 had two cores of a 32-core machine whose load average was 65 to 95, so caches were cold and runs varied. The figures are
+milliseconds of all its processes per login, in three alternating runs.
+
+| Variant | 1,000/s | 4,000/s |
+|---|---|---|
+| Batches 3 ms apart | 1.32, 1.25, 1.32 | 0.42, 0.46, 0.48 |
+| That without `SET LOCAL` | 1.28, 1.28, 1.43 | 0.39, 0.47, 0.49 |
+| That with prepared statements and `SET LOCAL` | 0.84, 0.87, 0.83 | 0.34, 0.34, 0.35 |
+| Prepared, without a surrounding transaction | 0.72, 0.69, 0.70 | 0.32, 0.30, 0.39 |
+| **10 ms apart** | 0.96, 0.68, 0.85 | 0.34, 0.31, 0.36 |
+| 10 ms apart, prepared | 0.51, 0.44, 0.60 | 0.26, 0.25, 0.29 |
+| 20 ms apart | 0.53, 0.72, 0.56 | 0.25, 0.28, 0.29 |
+
+I had guessed that the five `SET LOCAL` statements were the waste. They are below the noise. A statement's parsing, planning and commit cost as much as about ten rows, so the number of
+statements matters. An interval of 10 ms adds about 20 ms to a login under load, and nothing to a call that follows a pause. Twice that would add as much again for a smaller gain.
+
+The final code, after 6 s of warm-up, beside the prototype's schema and three queries:
+
+| | 6,000/s | 1,000/s | WAL, without page images |
+|---|---|---|---|
+| Prototype | 0.178, 0.181, 0.176 | 0.45, 0.49, 0.58 | 1.2 KB |
+| Default | 0.263, 0.254, 0.254 | 0.67, 0.64, 0.80 | 1.8 KB |
+| `prepare=true` | 0.205, 0.201, 0.233 | 0.48, 0.58, 0.70 | 1.8 KB |
+
+At 50 logins a second nothing is shared, and one costs 5 to 8 ms here, background work included.
+
+**What stands in the way.** At 6,000 a second, a third of the profile is B-tree descents and buffer lookups, and the parser is 2%. A login probes `accounts` four times and inserts into six indexes,
+two of them at random. Released databases have text ids of up to 255 bytes where the prototype has integers. The code's redemption could be one statement within the lease.
+
+**Prepared statements are off by default.** PgBouncer in transaction mode was documented to work. Without `max_prepared_statements` it would run one instance's statement under
+another's name, and the driver does not expose what would reveal a pooler. Functions would keep their plans behind any pooler, but would move the queries into migrations.
+With the default, 24,000 logins' queries through PgBouncer 1.18 in transaction mode had a p99 below 0.7 s.
+
+## Shares
+
+Batches may use the whole pool, and all else two thirds of it. Before that, a flood of requests for mail queued ahead of every login. In SQLite a batch waits for at most two other writers.
+The deletion of expired rows rests as long as it works. One connection deleted 19,000 sessions a second without rests. Imported hashes run on half of the cores with a niceness of 10.
+
+## A synchronous standby
+
+| Fault | Without the rule | Rule |
+|---|---|---|
+| The standby is absent | A waiting commit has no timeout, and its process outlives its connection. Replacing connections filled `max_connections`. | No new connection is kept while a commit of this role has waited for 5 s. |
+| An administrator cancels that wait | PostgreSQL warns, and reports success. | The warning closes the connection, so the request fails. |
+| The standby is promoted beside a running primary, or a host is silent | The driver's search among hosts starts at the first each time, and accepts any that is not read-only. | The pool searches itself, with 2 s for each host, from the last that worked. |
+| `synchronous_commit = off` | A crash would undo acknowledged logouts. | The service refuses, and names the setting. |
+
+`promotion_loses_no_acknowledged_session_logout_or_link` runs 16 users on two instances, stops the standby, crashes the primary a second later, and promotes the standby. It then compares every
+acknowledged session, logout and request for a link with the database. In one run, the first login succeeded 21 ms after the promotion. With `synchronous_commit = local` in the service's transactions it fails.
+The tests of the first two rules, of the isolation level and of the shares also failed without them.
+
+A former primary that still runs answers reads until the first write has timed out, after 10 s. So whoever promotes must stop it first.
+
+**A second region.** With a delay of 70 ms per round trip before a synchronous `pg_receivewal`, the four queries' median rose from 27 to 176 ms at 50 logins a second, and from 64 to 244 ms
+at 2,000. That is the two commits, and under load a wait for a free connection.
+
+## Migration 005
+
+It recreates `sessions` and `grants` with integer times and without a foreign key, and gives identifiers the collation `C`, in which ids that start with a time are adjacent.
+Rebuilding the three indexes of 4 million accounts took 10 s. Old and new instances cannot share a database: an old one would delete a session without making its notices due.
+
+## Sequential scans
+
+Before a table's first analysis, PostgreSQL answered an import's lookups of 2,000 ids by scanning it. Every query of the service has an index, so its transactions set `enable_seqscan = off`.
+In one run each, repeating an import of 300,000 users then took 12 s and not 23. The first import took 20 s, and 36 s in SQLite, where it leaves the write lock free for a third of the time.
