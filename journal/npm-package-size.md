@@ -171,3 +171,5 @@ The fixes to device keys, recovery codes and outdated copies of `cluster.json` r
 resolution and calls that never settled raised it to 362 KB. The test's limit rose with them, to 364 KB. Proofs of passwords, commitments, inherited backup
 keys and the device's key log raised it to 381 KB, and the limit to 385 KB. Later fixes, such as revoked tickets and the token in the ClientHello, raised
 them to 389 and 395 KB.
+
+Rationed connections, writes in halves and pages of `cluster.json` raised the archive to 400 KB, and the limit to 402 KB. Leaving the pages out of this package was rejected: browsers are the clients without saved state.

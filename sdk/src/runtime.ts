@@ -113,7 +113,9 @@ function resolveRelayUrl(relay: string | URL): string {
   const base = typeof location === "undefined" ? undefined : location.href;
   try {
     const { origin, pathname, protocol } = new URL(relay, base);
-    if (/^https?:$/.test(protocol)) return origin + pathname.replace(/\/$/, "");
+    const url = origin + pathname.replace(/\/$/, "");
+    // `URL` escapes the braces of the placeholder.
+    if (/^https?:$/.test(protocol)) return url.replace("%7Brange%7D", "{range}");
   } catch {
     // `URL.canParse` is missing before Safari 17.
   }

@@ -1,0 +1,22 @@
+# How a client fetches the updates of `cluster.json`
+
+**Problem.** After any change, each client without saved state downloaded the whole document by HTTPS: two connections and twice the CPU per login.
+
+**Decision.** It asks one node for the missing updates, in pages that fit a datagram. The whole download remains as the fallback, with its rules for slow links.
+
+| Option | Why not |
+|---|---|
+| No fetch unless a login needs the change | A long-lived client would never learn of a retired key, and no credential would be refreshed. |
+| Always unsealed pages, which cost the node no key exchange | A relay's copy can be 30 s old, just when the herd comes. A relay of 0.4.1 also refuses the whole HTTP request, with the finishes in it. |
+| Pages on the operation's channel | A node ignores a request that four later ones have overtaken, so pages could displace a finish. |
+| Pages by HTTPS too | That client has its connections already. |
+
+So pages are sealed whenever the client has the operator's key, and through a relay they wait up to 100 ms for the next request, which saves a second connection. After `UnknownKey` they are unsealed by datagram,
+and a relay sends its whole copy.
+
+**Wrong guess.** Asking for the first page alone, to learn their number, cost a round trip. A test with forked keys showed it: 77 ms against a limit of 60. The client now estimates the number from the
+difference of the revisions. Four unsealed pages at once were dropped again, because forged `UnknownKey` hints then caused 99 packets.
+
+**A retry waits for the pages,** for at most 600 ms, because its replies would be as unusable as the first.
+
+**Limit.** A client that lacks more than 16 pages, about 140 small updates, downloads the whole document in each new process.

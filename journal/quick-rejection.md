@@ -1,0 +1,27 @@
+# Reporting a wrong password beside a paused operator
+
+**Problem.** Four evaluations that open nothing do not prove a wrong password, because two may be lies. So a typo waited 1.75 s for the fifth operator and opened a connection to it.
+Only then did it ask the others whether the fifth is out of service.
+
+**Decision.** The client asks as soon as four consistent evaluations fail, beside its other requests. If all four report the outage, three round trips of silence exclude the fifth, and at least 300 ms.
+Any packet from it, even a hint, restores the long wait. The threat model states what two liars gain.
+
+| In the simulator, with one operator paused | Before | After |
+|---|---|---|
+| For over 13 s, at a round trip of 20 ms | 1,790 ms, one connection | 300 ms, none |
+| The same at 8 to 110 ms, by datagram or relay, whichever operator | not measured | under 600 ms, none |
+| For under 10 s | the timeout | until the others report it, or the timeout |
+
+**The first seconds of a pause stay slow.** Peers report an outage after 10 s. The client now repeats its question every second, to one witness at a time, so a typo ends when the report arrives.
+Over a whole run with a pause of 60 s, the p99 of typos is therefore still about 9 s.
+
+**When to connect.** A rejection without a report still needs a connection to the fifth, or two liars could reject a password whose third honest operator lacks UDP. With a third of the timeout left,
+a run of 20 s that began with the pause had 0.024 connections per operation, of which 0.019 were typos'. The connection now opens with a fifth left.
+
+## Option not taken: the same report for a change
+
+A change waits for five acknowledgements, or for a lease of 3 s after the third. So beside a paused operator its p99 is 3.5 s. Commit `9f0be07b` ended that wait at four acknowledgements
+and four reports of the outage, which took under 300 ms at a round trip of 20 ms.
+
+It is weaker in one execution. Two liars and an honest fifth that is cut off from its peers sign a session with the old password just before the write, and the fifth gets the write within the lease.
+The change is then reported while a verifier still accepts that session. So it was removed.
