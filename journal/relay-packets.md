@@ -43,6 +43,9 @@ the first step applies across the internet.
 
 **A silent round ends after 3 s, not 4.** A client takes a request for lost after 3.3 s, and then opens a second connection.
 
+**A slow relay's excess goes to the next.** At full size, 16 relays of 4 vCPUs with fixed ranges served 99.69% of the peak. A login took 610 us in the relay and 718 in its network. One relay lost 1.27 cores to steal,
+never caught up, and gave its ranges a p99 of 7 to 10 s. The other regions had 283 to 295 ms. So ranges need a balancer with bounded loads, and the generator's now passes a relay that has 1.25 times the mean of the requests in progress.
+
 ## What remains
 
 TCP is now most of the packets: 16 segments on loopback, and about 25 per connection between machines, where most bodies take two segments and delayed acknowledgements expire.
@@ -51,4 +54,5 @@ TCP is now most of the packets: 16 segments on loopback, and about 25 per connec
 |---|---|
 | Send the late operators a password proof in the second request, and no third request | It would save about five segments. But that proof is not acknowledged in time, and does not mark the attempt as confirmed, so it changes how entries leave the guess limit. |
 | A Rust client that merges `Finished` with its request, and delays its acknowledgements | Three segments, but the load generator would no longer stand for a browser. |
+| Refuse at once in place of queueing | Accepting and resetting [cost two thirds of the goodput](relay-overload.md#options). |
 | Session tickets | A client rarely returns to one relay, and the key exchange remains. |

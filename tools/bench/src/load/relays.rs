@@ -1,13 +1,15 @@
 //! Stands for the load balancer, or the DNS records, that put several relays behind one URL.
 //!
-//! Each relay serves an equal, contiguous part of the ranges that clients name in the URL. It repeats no request. A client sees the error or the silence of a relay that dies, and its next
+//! Each relay serves an equal, contiguous part of the ranges that clients name in the URL. As with
+//! HAProxy's `hash-balance-factor`, an operation goes to the next relay if its own has too many requests.
+//!
+//! It repeats no request. A client sees the error or the silence of a relay that dies, and its next
 //! request goes to another relay.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rand::seq::IteratorRandom as _;
 use splitpass_client_core::{CarrierError, Carriers, PlatformFuture};
 use splitpass_protocol::transport::{
     RELAY_PATH, RELAY_RANGE_COUNT, RELAY_RANGE_PLACEHOLDER, RelayRequest,
@@ -18,6 +20,8 @@ use splitpass_sim::hooks::PlatformHooks;
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(200);
 /// How often a relay that is down gets an empty request, and how long its response is awaited.
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The most requests in progress with which a relay gets another operation, in percent of the mean.
+const BALANCE_FACTOR: usize = 125;
 
 /// Spreads the requests to [`Self::build_client_url`] over all relays.
 #[derive(Clone)]
@@ -28,6 +32,8 @@ struct Relay {
     /// From when it counts as down, unless it responds.
     down_time: Mutex<Option<Instant>>,
     next_check_time: Mutex<Instant>,
+    /// Each request in progress holds a clone.
+    request_token: Arc<()>,
 }
 
 struct BalancedCarriers {
@@ -44,6 +50,7 @@ impl RelayBalancer {
             url: url.trim_end_matches('/').to_owned(),
             down_time: Mutex::default(),
             next_check_time: Mutex::new(Instant::now()),
+            request_token: Arc::default(),
         };
         (urls.len() > 1).then(|| Self(urls.iter().map(create_relay).collect()))
     }
@@ -70,10 +77,12 @@ impl BalancedCarriers {
     fn select_relay(&self, range: Option<u8>, now: Instant) -> usize {
         let (relays, mut relay_index) = (&self.balancer.0, self.relay_index.lock());
         let is_up = |index: &usize| relays[*index].is_up(now);
-        let index = (relay_index.filter(is_up))
-            .or_else(|| range.map(|range| draw_relay(range, relays.len())).filter(is_up))
-            .or_else(|| (0..relays.len()).filter(is_up).choose(&mut rand::rng()))
-            .unwrap_or_else(|| rand::random_range(0..relays.len()));
+        let index = relay_index.filter(is_up).unwrap_or_else(|| {
+            let range = range.unwrap_or_else(|| rand::random_range(0..RELAY_RANGE_COUNT));
+            let count_requests = |it: &Relay| Arc::strong_count(&it.request_token) - 1;
+            let loads = relays.iter().map(|it| it.is_up(now).then(|| count_requests(it)));
+            find_relay_with_room(&loads.collect::<Vec<_>>(), draw_relay(range, relays.len()))
+        });
         *relay_index.insert(index)
     }
 
@@ -99,8 +108,9 @@ impl BalancedCarriers {
         let relays = Arc::clone(&self.balancer.0);
         relays[index].down_time.lock().get_or_insert(now + SILENCE_TIMEOUT);
         let response = self.inner.post(&[&relays[index].url, RELAY_PATH].concat(), body);
+        let request_token = Arc::clone(&relays[index].request_token);
         Box::pin(async move {
-            let response = response.await;
+            let (response, _request_token) = (response.await, request_token);
             *relays[index].down_time.lock() = response.is_err().then(Instant::now);
             response
         })
@@ -111,6 +121,16 @@ impl BalancedCarriers {
 fn draw_relay(range: u8, relay_count: usize) -> usize {
     let position = usize::from(range) * relay_count + rand::random_range(0..relay_count);
     position / usize::from(RELAY_RANGE_COUNT)
+}
+
+/// Returns the first relay from `first_index` on whose load is within [`BALANCE_FACTOR`]. A relay that is
+/// down has no load.
+fn find_relay_with_room(loads: &[Option<usize>], first_index: usize) -> usize {
+    let (up_count, total_load) =
+        (loads.iter().flatten().count(), loads.iter().flatten().sum::<usize>());
+    let max_load = ((total_load + 1) * BALANCE_FACTOR).div_ceil(100 * up_count.max(1));
+    let mut indices = (first_index..loads.len()).chain(0..first_index);
+    indices.find(|index| loads[*index].is_some_and(|load| load < max_load)).unwrap_or(first_index)
 }
 
 impl PlatformHooks for RelayBalancer {
@@ -161,6 +181,15 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+
+    #[test]
+    fn operation_passes_a_relay_that_is_down_or_has_too_many_requests() {
+        let loads = [Some(16), Some(22), None, Some(26)];
+        assert_eq!([0, 1, 2, 3].map(|index| find_relay_with_room(&loads, index)), [0, 1, 3, 3]);
+        let loads = [Some(16), Some(22), None, Some(30)];
+        assert_eq!([2, 3].map(|index| find_relay_with_room(&loads, index)), [0, 0]);
+        assert_eq!(find_relay_with_room(&[None, None], 1), 1);
+    }
 
     #[test]
     fn range_goes_only_to_the_relays_that_overlap_it() {
