@@ -1,0 +1,44 @@
+# The cost of a session check and of a password change
+
+## Problem
+
+A check cost a node 77 us against a target of 25, and a change 2,350 against 1,200. The plan was to send a verifier's checks of one millisecond in one packet, and to batch the peers' frames and signature checks.
+
+## Session checks
+
+A token has about 410 bytes, and the node needs all of them to verify its signatures. So two fit a datagram, and with six nodes per operator 5,000 checks a second give each node less than one per millisecond.
+That request was not built. The node batches instead, which also serves verifiers of 0.4.1: a pass verifies all its tokens together, and needs no task for them. A token's JSON is encoded once, where each signature had encoded it again.
+
+I first believed that one token's three signatures left five of eight SIMD lanes empty. They do not: one verification spreads over all lanes, and only the hashes and the inversion gain from a batch.
+
+| Share of the node's CPU at 5,000 checks/s, before the single encoding | % |
+|---|---|
+| The kernel: one datagram each way, and wake-ups | 26 |
+| Fixed-base multiplications, six per token | 17 |
+| Encoding the JSON three times, and copies | 9 |
+| Channels, admission, the seal, the record and 100 logins/s: no symbol above 2.3% | The rest |
+
+| Not built | Why not |
+|---|---|
+| A cache of verified tokens | The load generator repeats 10,000 tokens, so it would gain far more there than among 40 million accounts. |
+| Verify only the node's own signature | Two of the five nodes have not signed, and a forged token must be refused. |
+| Ask only the nearest three operators | It saves two fifths at both ends, and costs a timeout whenever one of them stalls. |
+
+## Changes
+
+[Two datagrams](write-in-two-datagrams.md) removed each node's TLS connection, and the store no longer checks a page for every read. This is a worker's profile after both, at 100 changes/s on a busy machine:
+
+| Share of the worker | % |
+|---|---|
+| Adopting the record, of which opening the share is 3 | 9 |
+| The login's two rounds | 8 |
+| Peers' frames: `writev`, TLS and `recv` | 8 |
+| Waiting and waking | 7 |
+| All signatures, made and verified | 4 |
+
+Stacks were complete for only part of the samples, so these are lower bounds. The rest is flat. The log thread took a third to a half as much as the worker, because at that rate no sync is shared.
+
+Neither kind of batching was built. At the peak a node has 83 changes a second, so each of its eight peer connections carries a frame every 20 ms, and frames that are queued together already share a system call.
+A batch would need a delay on every step of Paxos, for at most those 12%.
+
+**Wrong at first.** The generator changes each password back after a run, so my first figures counted two writes as one.
