@@ -10,6 +10,7 @@ mod rate_table;
 mod source_limits;
 #[cfg(test)]
 mod tests;
+mod threshold;
 
 use std::net::IpAddr;
 use std::sync::atomic::AtomicU64;

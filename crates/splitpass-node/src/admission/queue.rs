@@ -7,6 +7,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use super::threshold::RankThreshold;
+
 /// The jobs that fill the SIMD lanes. A TLS handshake costs about as much as such a batch.
 pub const BATCH_LENGTH: usize = 8;
 /// The batches that a worker takes at once. More would lengthen every step of a login in progress.
@@ -25,6 +27,10 @@ const INTERVAL: Duration = Duration::from_millis(100);
 const RANKING_INTERVAL_COUNT: u32 = 3;
 /// A backlog that has grown for this many intervals is an overload.
 const OVERLOAD_INTERVAL_COUNT: u32 = 10;
+
+/// A first request within the [`RankThreshold`] may wait this many times longer than others. Operators
+/// take their passes at different moments, and would otherwise each serve what had just arrived.
+const PROTECTED_TIMEOUT_FACTOR: u32 = 5;
 
 /// A position in the order of service. The lowest is served first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -125,6 +131,9 @@ pub(super) struct Queue<T> {
     /// The intervals since a worker last found room in its pass, and how many of the last saw growth.
     backlog_interval_count: u32,
     growth_interval_count: u32,
+    threshold: RankThreshold,
+    /// The jobs that were shed on arrival. A worker sends their hints.
+    shed_jobs: Vec<(Rank, T, Outcome)>,
 }
 
 /// Jobs that share batches.
@@ -133,6 +142,8 @@ struct Lane<T> {
     jobs: BTreeMap<Key, (Duration, Rank, T)>,
     /// In order of arrival, also of jobs that have left.
     arrivals: VecDeque<Key>,
+    /// The same for jobs that have outlasted the ordinary timeout.
+    protected_arrivals: VecDeque<Key>,
 }
 
 /// The level, the hash or zero, and the sequence number.
@@ -144,7 +155,11 @@ impl<T> Queue<T> {
         overload_timeout: Duration,
         max_batch_delay: Duration,
     ) -> Self {
-        let build_lane = || Lane { jobs: BTreeMap::new(), arrivals: VecDeque::new() };
+        let build_lane = || Lane {
+            jobs: BTreeMap::new(),
+            arrivals: VecDeque::new(),
+            protected_arrivals: VecDeque::new(),
+        };
         Self {
             continuations: build_lane(),
             packets: build_lane(),
@@ -161,6 +176,8 @@ impl<T> Queue<T> {
             interval_start: Duration::ZERO,
             backlog_interval_count: 0,
             growth_interval_count: 0,
+            threshold: RankThreshold::default(),
+            shed_jobs: Vec::new(),
         }
     }
 
@@ -176,7 +193,7 @@ impl<T> Queue<T> {
         Load { has_backlog, is_ranked, ..self.load }
     }
 
-    /// Adds `job`. If its lane is full, sheds and returns the last job.
+    /// Adds `job`, or sheds it if no worker would reach it. If the queue is full, returns a shed job.
     pub(super) fn push(&mut self, rank: Rank, job: T, now: Duration) -> Option<(Rank, T, Outcome)> {
         self.sequence_number += 1;
         self.counts.arrival_count += 1;
@@ -186,7 +203,18 @@ impl<T> Queue<T> {
         let is_retry_equal = load.is_overloaded_by_first_requests();
         let level =
             if rank.level == Level::Retry && is_retry_equal { Level::First } else { rank.level };
+        if level == Level::First {
+            self.threshold.count_arrival();
+        }
         let key = (level, if is_ranked { rank.hash } else { 0 }, self.sequence_number);
+        if load.is_overloaded && self.is_out_of_reach(key) {
+            self.counts.shed_count += 1;
+            if self.shed_jobs.len() >= self.max_lane_length {
+                return Some((rank, job, Outcome::Shed));
+            }
+            self.shed_jobs.push((rank, job, Outcome::Shed));
+            return None;
+        }
         let lane = match level {
             Level::Continuation => &mut self.continuations,
             Level::Connection => &mut self.connections,
@@ -214,7 +242,8 @@ impl<T> Queue<T> {
         }
         let batch_count = self.continuations.count_batches()
             + self.packets.count_batches()
-            + self.connections.jobs.len();
+            + self.connections.jobs.len()
+            + self.shed_jobs.len().div_ceil(PASS_BATCH_COUNT * BATCH_LENGTH);
         let awake_count = self.is_worker_awake.iter().filter(|is_awake| **is_awake).count();
         let index = self.is_worker_awake.iter().position(|is_awake| !is_awake)?;
         let running_count = if now > self.wake_time + BUSY_DURATION { 0 } else { awake_count };
@@ -234,19 +263,26 @@ impl<T> Queue<T> {
         self.end_interval_if_due(now);
         let is_overloaded = self.load.is_overloaded;
         let is_backlog_lasting = self.backlog_interval_count > OVERLOAD_INTERVAL_COUNT;
-        let (mut jobs, outcome) =
-            (Vec::new(), if is_overloaded { Outcome::Shed } else { Outcome::Expired });
+        let (mut jobs, outcome) = (
+            std::mem::take(&mut self.shed_jobs),
+            if is_overloaded { Outcome::Shed } else { Outcome::Expired },
+        );
         let timeout = if is_overloaded { self.overload_timeout } else { REQUEST_LIFETIME };
         // On a shared core a node can stand still for most of the timeout. It would then shed the
         // tokens that it has the capacity for.
         let do_tokens_fit_pass = (self.packets.jobs.keys().nth(PASS_BATCH_COUNT * BATCH_LENGTH))
             .is_none_or(|key| key.0 > Level::Token);
+        let protected_timeout = (timeout * PROTECTED_TIMEOUT_FACTOR).min(REQUEST_LIFETIME);
+        let is_protected =
+            |key: &Key, rank: Rank| key.0 == Level::First && self.threshold.includes(rank.hash);
         for (lane, timeout) in [
             (&mut self.continuations, Duration::MAX),
             (&mut self.packets, timeout),
             (&mut self.connections, REQUEST_LIFETIME),
         ] {
-            while let Some((delay, rank, job)) = lane.pop_expired(now, timeout) {
+            while let Some((delay, rank, job)) =
+                lane.pop_expired(now, [timeout, protected_timeout], is_protected)
+            {
                 if rank.level == Level::Token && do_tokens_fit_pass && delay < REQUEST_LIFETIME {
                     self.counts.served_count += 1;
                     self.counts.total_delay += delay;
@@ -264,6 +300,7 @@ impl<T> Queue<T> {
             let lane = [&mut self.continuations, &mut self.packets]
                 .into_iter()
                 .find(|lane| !lane.jobs.is_empty());
+            let has_packet = lane.is_some();
             let has_connection = !self.connections.jobs.is_empty();
             let (lane, length) = match lane {
                 Some(lane)
@@ -280,20 +317,42 @@ impl<T> Queue<T> {
                     break;
                 }
             };
-            for (_, (arrival_time, rank, job)) in
+            for ((level, ..), (arrival_time, rank, job)) in
                 std::iter::from_fn(|| lane.jobs.pop_first()).take(length)
             {
                 let delay = now.saturating_sub(arrival_time);
                 self.counts.served_count += 1;
                 self.counts.total_delay += delay;
-                // In an overload, only the ranks near the last one served have to wait.
-                let is_marginal =
-                    is_overloaded && rank.level > Level::Token && delay > self.overload_timeout / 2;
+                // Later levels only get capacity that the first requests have left.
+                self.threshold.count_served(match level {
+                    Level::Connection if !has_packet => BATCH_LENGTH,
+                    Level::Continuation | Level::Token | Level::Needed | Level::Connection => 0,
+                    _ => 1,
+                });
+                // In an overload only the ranks near the last one served wait, unless the node is starved.
+                let has_waited = delay > self.overload_timeout / 2;
+                let is_marginal = is_overloaded
+                    && match level {
+                        Level::Continuation | Level::Token => false,
+                        Level::First if self.threshold.is_far_below(rank.hash) => false,
+                        _ => has_waited || !self.threshold.includes(rank.hash),
+                    };
                 jobs.push((rank, job, Outcome::Served { is_marginal }));
             }
         }
         self.is_worker_awake[worker_index] = !jobs.is_empty();
         jobs
+    }
+
+    /// Returns whether a job is far above the threshold, and a whole pass precedes it.
+    fn is_out_of_reach(&self, key @ (level, hash, _): Key) -> bool {
+        let is_far_above = match level {
+            Level::First => self.threshold.is_far_above(hash),
+            Level::Retry | Level::Redundant | Level::Late => self.threshold.is_far_above(u64::MAX),
+            _ => false,
+        };
+        let mut keys = self.packets.jobs.keys();
+        is_far_above && keys.nth(PASS_BATCH_COUNT * BATCH_LENGTH - 1).is_some_and(|it| *it < key)
     }
 
     fn end_interval_if_due(&mut self, now: Duration) {
@@ -309,6 +368,7 @@ impl<T> Queue<T> {
         } else {
             0
         };
+        self.threshold.end_interval();
         // Waiting pays only if at least two more jobs arrive meanwhile.
         let is_busy = self.max_batch_delay.mul_f64(counts.arrival_count as f64) >= 2 * duration;
         self.load = Load {
@@ -327,17 +387,34 @@ impl<T> Lane<T> {
         (self.jobs.len() / BATCH_LENGTH).max(usize::from(!self.jobs.is_empty()))
     }
 
-    /// Also returns how long the job has waited.
-    fn pop_expired(&mut self, now: Duration, timeout: Duration) -> Option<(Duration, Rank, T)> {
-        loop {
-            let key = *self.arrivals.front()?;
-            if self.jobs.get(&key).is_some_and(|(time, ..)| now.saturating_sub(*time) < timeout) {
+    /// Returns a job that has waited for the first of `timeouts`, or for the second if it
+    /// `is_protected`, and how long it has waited.
+    fn pop_expired(
+        &mut self,
+        now: Duration,
+        [timeout, protected_timeout]: [Duration; 2],
+        is_protected: impl Fn(&Key, Rank) -> bool,
+    ) -> Option<(Duration, Rank, T)> {
+        let pop_due = |arrivals: &mut VecDeque<Key>, timeout: Duration| loop {
+            let key = *arrivals.front()?;
+            let job = self.jobs.get(&key);
+            if job.is_some_and(|(time, ..)| now.saturating_sub(*time) < timeout) {
                 return None;
             }
-            self.arrivals.pop_front();
-            if let Some((time, rank, job)) = self.jobs.remove(&key) {
-                return Some((now.saturating_sub(time), rank, job));
+            arrivals.pop_front();
+            if let Some((_, rank, _)) = job {
+                return Some((key, *rank));
             }
-        }
+        };
+        let key = loop {
+            match pop_due(&mut self.arrivals, timeout) {
+                Some((key, rank)) if is_protected(&key, rank) => {
+                    self.protected_arrivals.push_back(key)
+                }
+                Some((key, _)) => break key,
+                None => break pop_due(&mut self.protected_arrivals, protected_timeout)?.0,
+            }
+        };
+        self.jobs.remove(&key).map(|(time, rank, job)| (now.saturating_sub(time), rank, job))
     }
 }
