@@ -40,3 +40,21 @@ in 22 of 192 parallel runs. The background task now waits for the document and t
 Below 100 such logins a second per node, every one refreshes. In the simulator at 1,000 logins a second,
 `refreshes_after_a_rotation_are_limited_whatever_the_login_rate` holds the second second to between 70 and 200 refreshes. With
 four nodes per operator, 40 million active accounts would take about 28 hours.
+
+## The rate follows the spare capacity
+
+A fixed 100 a second ignores a node's size, and took 14 hours for 40 million accounts. Each second a node now adds 250 refreshes a second
+for every core that its process leaves unused, below 60% of its workers' cores. It subtracts as much above that. A backlog of requests or
+of the store's writes halves what exceeds 100, which covers a slow disk and a host that gives the process little time. The rate never exceeds the
+last second's demand by more than 100, so a quiet night saves nothing for the morning.
+
+| Signal | Verdict, by reasoning |
+|---|---|
+| Raise the rate until requests wait | The node would oscillate around saturation for hours, and logins would pay for it. |
+| A rate per worker | Too high at the peak, and too low at night |
+| **The process's CPU time, and any backlog** | It needs no estimate of the capacity. The simulator has no CPU time, and keeps 100. |
+
+Slower operators get the writes that faster ones authorize. An authorization needs three operators that have capacity to spare, and those
+three can serve the logins too. If one of them stops, the slower ones refuse, and refreshes stop with it.
+
+In the unit test's model, with 130 us per login and 2 ms per refresh on four workers, 5,000 logins a second leave 700 to 1,000 refreshes.

@@ -1,0 +1,41 @@
+# Tables that fit the memory limit
+
+## Problem
+
+Under a limit of 256 MiB, 2,000 logins a second killed all five nodes after 46 s. The limit bounded connections and unsaved writes, but
+each table had a fixed capacity. A channel keeps its replies for 60 s, at about 2 KB, and the table held 131,072.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Shed when the resident size nears the limit | Rejected by reasoning. Shedding frees nothing until entries expire, so the node would serve in bursts a minute apart. |
+| Count every table's bytes against one budget | Rejected by reasoning. A flood of one table would evict the others, and every insertion would share a counter. |
+| **One factor for all capacities** | Each table already had a bound, and a safe behavior at it. |
+
+`TableScale` divides a quarter of the limit by what the full tables occupy: an estimated 480 MiB, and 320 per worker. Connections fell from a
+half to a quarter, and unsaved writes from a quarter to an eighth. The rest is for about 55 MB that an idle node with a million accounts has, and for the
+kernel's socket buffers. From 7 GiB on, a node with four workers keeps its full tables.
+
+A channel could keep four replies of 1,200 bytes. It now keeps 2,400 bytes, which covers a login and a write.
+
+## What a small limit costs
+
+At 256 MiB and two workers the factor is 0.057.
+
+| Table | Capacity | When it is full |
+|---|---|---|
+| Channels | 7,500 | The finish repeats the key exchange, and ranks as a new request. |
+| Handshakes | 7,500 unfinished | The login starts again, with the same entry. |
+| Confirmed attempts | 60,000 | A peer that missed the finish may keep its entry. |
+| Leases | 4,300 accounts a second | A password change waits longer. |
+| The queue | 1,870 jobs in each lane | The node sheds. |
+
+None frees a guess, because only the durable log counts them. Buffers for peers keep their fixed bounds of 64 to 128 MiB, since only
+authenticated operators fill them.
+
+## Containers
+
+`sysinfo` reads `memory.max` but not `memory.high`, so the node reads that for its group and the ancestors. `limits.memory_mib` sets a limit
+without a control group, which also lets a test run without privileges. The manifests request four cores and set no CPU limit, so the
+process saw all of the host's. They now pass the request as `--worker-threads`.
