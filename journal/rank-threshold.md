@@ -51,3 +51,14 @@ Operators with different capacities have different thresholds. One or two fast o
 confirm those entries. A fast node is not overloaded, so only a reservation for every login would prevent that, at a third round trip for all.
 Each operator takes at most three such entries without a reservation, which is half of the open part. So they slow a busy account for an
 hour, and throttle none.
+
+## Recovery
+
+The load model at 80% of the capacity, with the final code and seeds 1 to 3. Logins count from 2 s after the fault's end, for 9 s.
+
+| After | Failed logins: before; now | p99 of the first 2 s in ms: before; now |
+|---|---|---|
+| 10 s at three times the capacity | 1, 1, 3; none | 474, 396, 267; 256, 256, 242 |
+| 11 s with three operators paused | 0, 1, 1; none | 262, 306, 254; 255, 250, 294 |
+
+With a wait of three times in place of five, one seed failed 6 logins.

@@ -117,7 +117,7 @@ fn no_login_fails_two_seconds_after_an_overload_or_an_outage_at_80_percent() {
     let outage = (0..3).fold(scenario.clone(), |it, operator| it.with_fault(operator, 0..11, 0.0));
     for scenario in [scenario.with_peak_load(1..11, 2.2), outage] {
         let report = run_load(&scenario, 1);
-        assert!(Interval::count_failures(&report.get_interval(9..11).latencies) > 1000);
+        assert!(Interval::count_failures(&report.get_interval(7..11).latencies) > 2000);
         let latencies = report.get_interval(13..22).latencies;
         assert!(latencies.len() > 10_000);
         assert_eq!(Interval::count_failures(&latencies), 0);
