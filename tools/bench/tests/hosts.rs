@@ -89,6 +89,7 @@ fn runs_share_one_preload_while_hosts_are_added_and_faults_hit_one_range() {
 
     plan.append_host("g2", "generator east");
     plan.append_host("r1", "relay east");
+    plan.append_host("r2", "relay east");
     plan.write_plan().assert_success();
     let table = plan.measure("relayed", "--duration 2 --transport relay");
     assert_eq!(find_row(&table, "0-2")[3], "all");

@@ -6,7 +6,9 @@ use std::time::Duration;
 use clap::{Parser, ValueEnum};
 use rayon::prelude::*;
 use splitpass_client_core::Carrier;
-use splitpass_sim::load::{Interval, LoginKind, Report, Scenario, run_load};
+use splitpass_sim::load::{
+    BusyCluster, Interval, LoginKind, NetworkCosts, Report, Scenario, run_load,
+};
 
 /// The period of an overload.
 const OVERLOAD_S: Range<u64> = 2..32;
@@ -31,7 +33,7 @@ struct Arguments {
     /// The load outside an overload, as a fraction of the capacity.
     #[arg(long, default_value_t = 0.6)]
     utilization: f64,
-    /// The operators that are paused throughout `overload` and `flood`.
+    /// The operators that are paused throughout `overload`, `flood` and `cluster`.
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=2))]
     paused: u8,
     /// The relative speed of operators 3 and 4 in `overload` and `flood`.
@@ -43,6 +45,25 @@ struct Arguments {
     /// The cores of each node.
     #[arg(long, default_value = "1")]
     cores: std::num::NonZeroUsize,
+    /// Five nodes on loopback take turns on one core, in `overload`, `flood` and `outage`. The capacity
+    /// is then the highest rate with a p99 of 300 ms.
+    #[arg(long)]
+    shared_core: bool,
+    /// The correct logins per second of `cluster`.
+    #[arg(long, default_value_t = 30_000.0)]
+    rate: f64,
+    /// The nodes of each operator in `cluster`.
+    #[arg(long, default_value = "8")]
+    nodes: std::num::NonZeroUsize,
+    /// What a packet costs a machine of `cluster`, in microseconds.
+    #[arg(long, default_value_t = NetworkCosts::TUNNEL.packet)]
+    packet_cost: f64,
+    /// The changes of `cluster` write by HTTPS, as those of release 0.4.1 do.
+    #[arg(long)]
+    https_changes: bool,
+    /// Operators 2 and 3 of the last range of `cluster` are starved for 10 s.
+    #[arg(long)]
+    starved: bool,
     /// Also prints a row for each period of this many seconds.
     #[arg(long)]
     interval: Option<std::num::NonZeroU64>,
@@ -62,6 +83,8 @@ enum Name {
     Flood,
     /// Three operators are paused for 30 s.
     Outage,
+    /// 30 s on machines with tunnels and busy hosts, with a row for each range of accounts.
+    Cluster,
 }
 
 fn main() {
@@ -73,30 +96,90 @@ fn main() {
     );
     let seeds = arguments.seed..arguments.seed + arguments.count;
     let run = |seed| {
-        let scenario = build_scenario(&arguments, seed);
+        if arguments.scenario == Name::Cluster {
+            return println!("seed {seed}: {}", run_cluster(&arguments, seed));
+        }
+        let (scenario, capacity) = build_scenario(&arguments, seed);
         let report = run_load(&scenario, seed);
-        let (end_s, capacity) = (scenario.get_duration().as_secs(), scenario.compute_capacity());
+        let end_s = scenario.get_duration().as_secs();
         let mut rows = vec![match arguments.scenario {
             Name::Steady | Name::Reference | Name::Mobile => describe_latency(&report, &scenario),
             Name::Overload | Name::Flood => describe_overload(&report, OVERLOAD_S, capacity),
+            Name::Cluster => unreachable!("it has several scenarios"),
             Name::Outage => describe_overload(&report, 5..35, capacity),
         }];
         if let Some(length) = arguments.interval.map(u64::from) {
             let starts = (0..end_s).step_by(length as usize);
             rows.extend(starts.map(|start| describe_period(&report, start..start + length)));
-            rows.push(format!("capacity {capacity:.0}/s, {:?}", scenario.faults));
+            rows.push(format!(
+                "capacity {capacity:.0}/s, {:?}",
+                &scenario.faults[..scenario.faults.len().min(9)]
+            ));
         }
         println!("seed {seed}: {}", rows.join("\n"));
     };
     seeds.into_par_iter().for_each(run);
 }
 
-fn build_scenario(arguments: &Arguments, seed: u64) -> Scenario {
-    let idle = Scenario {
-        core_count: arguments.cores.get(),
+fn run_cluster(arguments: &Arguments, seed: u64) -> String {
+    let cluster = BusyCluster {
+        node_count: arguments.nodes.get(),
+        login_rate: arguments.rate,
+        period_s: 0..30,
+        change_kind: if arguments.https_changes {
+            LoginKind::HttpsChange
+        } else {
+            LoginKind::Change
+        },
         speed: arguments.speed,
-        ..Scenario::build_idle()
+        network: NetworkCosts { packet: arguments.packet_cost, ..NetworkCosts::TUNNEL },
     };
+    let run_range = |(index, scenario): (usize, Scenario)| {
+        let paused = 0..usize::from(arguments.paused);
+        let scenario = paused.fold(scenario, |it, operator| it.with_fault(operator, 0..50, 0.0));
+        let starved = (1..3).filter(|_| arguments.starved && index + 1 == cluster.node_count);
+        let scenario = starved.fold(scenario, |it, operator| it.with_starvation(operator, 10..20));
+        let carrier = if arguments.relay { Carrier::Relay } else { Carrier::Datagram };
+        let speeds = format!("{:.2?}", scenario.machine_speeds);
+        (speeds, run_load(&scenario.with_carrier(carrier), seed).get_interval(0..30))
+    };
+    let ranges: Vec<_> =
+        cluster.list_ranges(seed).into_par_iter().enumerate().map(run_range).collect();
+    let mut total = Interval::default();
+    ranges.iter().for_each(|(_, range)| total.merge(range));
+    let rows = ranges
+        .iter()
+        .map(|(speeds, range)| format!("\n  speeds {speeds}: {}", describe_range(range)));
+    describe_range(&total) + &rows.collect::<String>()
+}
+
+/// The times per login are those of operator 3.
+fn describe_range(range: &Interval) -> String {
+    let Interval { latencies, operation_count, .. } = range;
+    let divide = |counts: [usize; 5]| counts.iter().sum::<usize>() as f64 / *operation_count as f64;
+    format!(
+        "succeeded {:.2}% p50 {:.0} p99 {:.0} | per operation: packets {:.1} connections {:.3} | us per \
+         login: node {:.0} network {:.0}",
+        100.0 - compute_percentage(Interval::count_failures(latencies), latencies.len()),
+        Interval::compute_quantile(latencies, 0.5),
+        compute_p99(latencies),
+        divide(range.packet_counts),
+        range.begun_connection_count as f64 / *operation_count as f64,
+        range.cpu_times[2] / latencies.len() as f64,
+        range.network_times[2] / latencies.len() as f64,
+    )
+}
+
+/// Also returns the capacity in operations per second.
+fn build_scenario(arguments: &Arguments, seed: u64) -> (Scenario, f64) {
+    let idle = match arguments.shared_core {
+        true => Scenario::build_shared_core(70, seed),
+        false => Scenario::build_idle(),
+    };
+    let speed = idle.speed * arguments.speed;
+    let idle = Scenario { core_count: arguments.cores.get(), speed, ..idle };
+    let scale = if arguments.shared_core { idle.find_max_utilization(seed) } else { 1.0 };
+    let capacity = scale * idle.compute_capacity();
     let add_base_load = |scenario: Scenario, end_s| {
         let scenario = (2..4).fold(scenario, |it, operator| {
             it.with_fault(operator, 0..end_s, arguments.uneven_speed)
@@ -109,7 +192,8 @@ fn build_scenario(arguments: &Arguments, seed: u64) -> Scenario {
         scenario.with_load(0..end_s, 0.05, &[(LoginKind::Returning, 1.0)])
     };
     let excess = arguments.factor - arguments.utilization;
-    let scenario = match arguments.scenario {
+    let mut scenario = match arguments.scenario {
+        Name::Cluster => unreachable!("it has several scenarios"),
         Name::Steady => idle.with_peak_load(0..60, arguments.utilization),
         Name::Reference => idle.with_reference_schedule(seed, arguments.utilization),
         Name::Mobile => {
@@ -126,7 +210,9 @@ fn build_scenario(arguments: &Arguments, seed: u64) -> Scenario {
             (0..3).fold(add_base_load(idle, 55), |it, operator| it.with_fault(operator, 5..35, 0.0))
         }
     };
-    scenario.with_carrier(if arguments.relay { Carrier::Relay } else { Carrier::Datagram })
+    scenario.loads.iter_mut().for_each(|load| load.rate *= scale);
+    let carrier = if arguments.relay { Carrier::Relay } else { Carrier::Datagram };
+    (scenario.with_carrier(carrier), capacity)
 }
 
 /// The worst period is the one whose p99 is the highest multiple of its limit: 300 ms, or 1.2 times
@@ -183,10 +269,11 @@ fn describe_overload(report: &Report, period_s: Range<u64>, capacity: f64) -> St
         100.0 - compute_percentage(Interval::count_failures(samples), samples.len())
     };
     format!(
-        "goodput {:.0}%, three evaluations {:.0}% | succeeded {:.1}%, by HTTPS alone {:.1}% | returning: succeeded {:.2}% p99 {:.0} | per operation: \
+        "goodput {:.0}%, three evaluations {:.0}%, never finished {:.0}% | succeeded {:.1}%, by HTTPS alone {:.1}% | returning: succeeded {:.2}% p99 {:.0} | per operation: \
          packets {:.1} connections {:.2} | shedding ends within {} s, of first requests {} s | 2 to 7 s after: failed {} p99 {:.0}",
         100.0 * success_count as f64 / half_s as f64 / capacity / SUCCESS_FRACTION,
         100.0 * quorum_count as f64 / half_s as f64 / capacity,
+        100.0 - compute_percentage(overload.finish_counts[2], overload.evaluation_counts[2]),
         get_success_percentage(&overload.latencies),
         get_success_percentage(&overload.https_latencies),
         get_success_percentage(&overload.returning_latencies),

@@ -328,6 +328,7 @@ impl Login {
                     {
                         // TCP's handshake precedes the one that the node sees.
                         (packet.is_handshake, time) = (true, time + packet.round_trip);
+                        world.report.get_second(world.now).begun_connection_count += 1;
                     }
                     world.send_request(time, packet);
                 }

@@ -68,6 +68,9 @@ impl Costs {
         commit_interval: Duration::from_millis(3),
     };
 
+    /// The same with the costs of refused packets and connections that an overloaded node had on loopback.
+    pub const LOOPBACK: Self = Self { receive: 7.0, connection: 45.0, ..Self::VIRTUAL_MACHINE };
+
     /// Returns the cost of one start and one finish in full batches, with their packets.
     pub(super) fn get_round_costs(&self) -> [f64; 2] {
         let get_share = |cost: BatchCost| cost.sum_jobs(BATCH_LENGTH) / BATCH_LENGTH as f64;

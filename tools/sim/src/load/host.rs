@@ -49,9 +49,10 @@ impl Host {
             faults.iter().flat_map(|it| [it.period.start, it.period.end]).collect();
         times.push(Duration::ZERO);
         times.sort();
+        let full_speed = scenario.speed * scenario.machine_speeds[operator];
         let get_speed = |time| {
             let active_faults = faults.iter().filter(|it| it.period.contains(&time));
-            (time, active_faults.map(|it| it.speed).product::<f64>() * scenario.speed)
+            (time, active_faults.map(|it| it.speed).product::<f64>() * full_speed)
         };
         Self {
             speeds: times.into_iter().map(get_speed).collect(),

@@ -1,4 +1,4 @@
-//! The load model: one node per operator, on modelled processors, socket buffers and disks.
+//! The load model: the five nodes of a range of accounts, on modelled processors, networks and disks.
 //!
 //! The nodes run the production [admission](splitpass_node::admission), and the clients the production
 //! [delivery](splitpass_client_core::delivery). Cryptography is replaced by its [cost](Costs), and the
@@ -8,6 +8,8 @@ mod client;
 mod costs;
 mod events;
 mod host;
+mod measured;
+mod network;
 mod node;
 mod relay;
 mod report;
@@ -22,6 +24,8 @@ use self::client::Clients;
 pub use self::costs::{BatchCost, Costs};
 use self::events::{Event, World};
 use self::host::Host;
+pub use self::measured::BusyCluster;
+pub use self::network::NetworkCosts;
 use self::node::Node;
 pub use self::report::{Interval, Report};
 pub use self::scenario::{Fault, Load, LoginKind, PEAK_MIX, Scenario};

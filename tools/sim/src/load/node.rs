@@ -17,12 +17,15 @@ use splitpass_protocol::{AccountId, AttemptId, OperatorIndex};
 use super::client::Clients;
 use super::events::{Event, NODE_ID, Packet, Reply, Request, World};
 use super::host::Host;
+use super::network::NetworkQueue;
 
 /// The datagrams in four sockets of 8 MiB, at the 2,304 bytes that Linux charges for each.
 const SOCKET_CAPACITY: usize = 4 * 3640;
 /// Of each worker's listener.
 const ACCEPT_QUEUE_CAPACITY: usize = 4096;
 const SYN_TIMEOUT: Duration = Duration::from_secs(1);
+/// Linux's least timeout after a lost TCP segment.
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 /// The receiver's least time slice in microseconds.
 const TIME_SLICE: f64 = 3000.0;
 /// How long the receiver waits for a datagram while jobs are queued.
@@ -33,6 +36,8 @@ const BATCH_DELAY: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Copy)]
 pub(super) enum NodeEvent {
+    /// The packet has passed the machine's network.
+    Deliver(Packet),
     Receive,
     Accept,
     /// The worker with this index takes its next pass.
@@ -44,13 +49,14 @@ pub(super) struct Node {
     operator: usize,
     admission: Admission<Packet>,
     priority_key: PriorityKey,
+    network: Option<NetworkQueue>,
     /// With their arrival times.
     socket: VecDeque<(Duration, Packet)>,
     accept_queue: VecDeque<Packet>,
     /// Whether a [`NodeEvent::Accept`] is scheduled.
     is_accepting: bool,
-    /// What the kernel has spent on overflows since the node last ran.
-    overflow_cost: f64,
+    /// What the network and overflows have cost since the node last ran.
+    kernel_cost: f64,
     /// What the workers have spent since the receiver last ran.
     worker_cost: f64,
     /// Whether the receiver waits for a datagram, and so has no [`NodeEvent::Receive`] scheduled.
@@ -85,10 +91,12 @@ impl Node {
             operator,
             admission,
             priority_key: PriorityKey::new(enumeration_key),
+            network: (world.scenario.network)
+                .map(|costs| NetworkQueue::new(costs, world.scenario.machine_speeds[operator])),
             socket: VecDeque::new(),
             accept_queue: VecDeque::new(),
             is_accepting: false,
-            overflow_cost: 0.0,
+            kernel_cost: 0.0,
             worker_cost: 0.0,
             is_receiver_idle: true,
             channels: Vec::new(),
@@ -97,17 +105,72 @@ impl Node {
 
     pub fn receive_packet(&mut self, world: &mut World, packet: Packet) {
         let second = world.report.get_second(world.now);
+        match packet.is_handshake {
+            true => second.connection_counts[self.operator] += 1,
+            false => {
+                second.packet_counts[self.operator] += usize::from(packet.request != Request::Write)
+            }
+        }
+        match self.pass_network(world, &packet, false) {
+            Some(Duration::ZERO) => self.deliver_packet(world, packet),
+            Some(delay) => {
+                world.schedule(
+                    world.now + delay,
+                    Event::Node(self.operator, NodeEvent::Deliver(packet)),
+                );
+            }
+            None if packet.is_handshake => {
+                world.send_reply(world.now + SYN_TIMEOUT, packet, Reply::SynTimeout)
+            }
+            None if packet.carrier == Carrier::Https => {
+                let event = Event::Node(self.operator, NodeEvent::Deliver(packet));
+                world.schedule(world.now + RETRANSMISSION_TIMEOUT, event);
+            }
+            None => {}
+        }
+    }
+
+    /// Returns how long the machine's network holds `packet` or its reply, or `None` if it drops it.
+    fn pass_network(
+        &mut self,
+        world: &mut World,
+        packet: &Packet,
+        is_reply: bool,
+    ) -> Option<Duration> {
+        let Some(network) = &mut self.network else { return Some(Duration::ZERO) };
+        let result = network.carry_packet(world.now, packet, is_reply);
+        let second = world.report.get_second(world.now);
+        let Some((delay, cost)) = result else {
+            second.drop_counts[self.operator] += 1;
+            return None;
+        };
+        second.network_times[self.operator] += cost;
+        // A stopped node leaves its cores to the network.
+        if self.host.skip_stall(world.now) == world.now {
+            self.kernel_cost += cost * world.scenario.speed;
+        }
+        Some(delay)
+    }
+
+    fn send_reply(&mut self, world: &mut World, time: Duration, packet: Packet, reply: Reply) {
+        let delay = self.pass_network(world, &packet, true);
+        let repaired = (packet.carrier == Carrier::Https).then_some(RETRANSMISSION_TIMEOUT);
+        if let Some(delay) = delay.or(repaired) {
+            world.send_reply(time + delay, packet, reply);
+        }
+    }
+
+    fn deliver_packet(&mut self, world: &mut World, packet: Packet) {
+        let second = world.report.get_second(world.now);
         let is_full = if packet.is_handshake {
-            second.connection_counts[self.operator] += 1;
             self.accept_queue.len() == ACCEPT_QUEUE_CAPACITY * world.scenario.core_count
         } else {
-            second.packet_counts[self.operator] += usize::from(packet.request != Request::Write);
             second.drop_counts[self.operator] += usize::from(self.socket.len() == SOCKET_CAPACITY);
             self.socket.len() == SOCKET_CAPACITY
         };
         if is_full {
             if self.host.skip_stall(world.now) == world.now {
-                self.overflow_cost += world.scenario.costs.overflow;
+                self.kernel_cost += world.scenario.costs.overflow;
             }
             if packet.is_handshake {
                 world.send_reply(world.now + SYN_TIMEOUT, packet, Reply::SynTimeout);
@@ -129,6 +192,7 @@ impl Node {
 
     pub fn handle_event(&mut self, world: &mut World, clients: &Clients, event: NodeEvent) {
         match event {
+            NodeEvent::Deliver(packet) => self.deliver_packet(world, packet),
             NodeEvent::Receive => self.run_receiver(world),
             NodeEvent::Accept => self.accept_connections(world, clients),
             NodeEvent::Pass(worker_index) => self.run_pass(world, worker_index),
@@ -147,6 +211,11 @@ impl Node {
             cost += match packet {
                 // A node that has missed a write repairs it later, in its idle time.
                 Packet { request: Request::Write, .. } if age > REQUEST_LIFETIME => 0.0,
+                // A worker does this, so on several cores it must not hold up the receiver.
+                Packet { request: Request::Write, .. } if world.scenario.core_count > 1 => {
+                    self.run_work(world, costs.change);
+                    0.0
+                }
                 Packet { request: Request::Write, .. } => costs.change,
                 _ => costs.receive + self.admit_packet(world, packet, age),
             };
@@ -256,6 +325,7 @@ impl Node {
                 }
                 Request::Finish => {
                     signature_count += 1;
+                    world.report.get_second(world.now).finish_counts[self.operator] += 1;
                     if packet.expects_write {
                         self.admission.expect_write(get_address(packet));
                     }
@@ -279,9 +349,16 @@ impl Node {
         let end_time = self.run_work(world, cost);
         for packet in evaluations {
             world.report.record_evaluation(packet, world.now);
-            world.send_reply(end_time.max(commit_time.unwrap_or_default()), packet, Reply::Answer);
+            self.send_reply(
+                world,
+                end_time.max(commit_time.unwrap_or_default()),
+                packet,
+                Reply::Answer,
+            );
         }
-        replies.into_iter().for_each(|(packet, reply)| world.send_reply(end_time, packet, reply));
+        replies
+            .into_iter()
+            .for_each(|(packet, reply)| self.send_reply(world, end_time, packet, reply));
         world.schedule(end_time, Event::Node(self.operator, NodeEvent::Pass(worker_index)));
     }
 
@@ -301,7 +378,7 @@ impl Node {
             }
         }
         let Some(hint) = rejection.hint else { return 0.0 };
-        world.send_reply(world.now, packet, Reply::Hint(hint));
+        self.send_reply(world, world.now, packet, Reply::Hint(hint));
         world.scenario.costs.send
     }
 
@@ -324,8 +401,8 @@ impl Node {
     }
 
     fn run_work(&mut self, world: &mut World, cost: f64) -> Duration {
-        let cost = cost + std::mem::take(&mut self.overflow_cost);
         world.report.get_second(world.now).cpu_times[self.operator] += cost / world.scenario.speed;
+        self.host.run_work(world.now, std::mem::take(&mut self.kernel_cost));
         self.host.run_work(world.now, cost)
     }
 }

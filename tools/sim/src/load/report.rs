@@ -50,10 +50,18 @@ pub struct Interval {
     pub shed_counts: [usize; OPERATOR_COUNT],
     /// The operations of which three operators shed the first request.
     pub first_shed_count: usize,
-    /// The packets that each node dropped because they were too old, or because its socket was full.
+    /// The packets that each node dropped because they were too old, or because its socket or its network was full.
     pub drop_counts: [usize; OPERATOR_COUNT],
     /// The connection attempts that arrived at each node, with repeated SYNs.
     pub connection_counts: [usize; OPERATOR_COUNT],
+    /// The connections that clients began, to all nodes.
+    pub begun_connection_count: usize,
+    /// The starts that each node evaluated.
+    pub evaluation_counts: [usize; OPERATOR_COUNT],
+    /// The finishes that each node signed.
+    pub finish_counts: [usize; OPERATOR_COUNT],
+    /// The processor time of each machine's network.
+    pub network_times: [f64; OPERATOR_COUNT],
     /// The processor time of each node.
     pub cpu_times: [f64; OPERATOR_COUNT],
 }
@@ -64,24 +72,7 @@ impl Report {
         let mut total = Interval::default();
         let seconds = self.seconds.iter().take(period_s.end as usize);
         for second in seconds.skip(period_s.start as usize) {
-            total.latencies.extend(&second.latencies);
-            total.returning_latencies.extend(&second.returning_latencies);
-            total.https_latencies.extend(&second.https_latencies);
-            total.write_latencies.extend(&second.write_latencies);
-            total.floors.extend(&second.floors);
-            total.capacity_floors.extend(&second.capacity_floors);
-            total.verdict_delays.extend(&second.verdict_delays);
-            total.success_count += second.success_count;
-            total.quorum_count += second.quorum_count;
-            total.first_shed_count += second.first_shed_count;
-            total.operation_count += second.operation_count;
-            for operator in 0..OPERATOR_COUNT {
-                total.packet_counts[operator] += second.packet_counts[operator];
-                total.shed_counts[operator] += second.shed_counts[operator];
-                total.drop_counts[operator] += second.drop_counts[operator];
-                total.connection_counts[operator] += second.connection_counts[operator];
-                total.cpu_times[operator] += second.cpu_times[operator];
-            }
+            total.merge(second);
         }
         total
     }
@@ -95,7 +86,10 @@ impl Report {
     }
 
     pub(super) fn record_evaluation(&mut self, packet: Packet, time: Duration) {
-        self.get_second(time).quorum_count += usize::from(self.add_operator(packet, 0));
+        let is_third = self.add_operator(packet, 0);
+        let second = self.get_second(time);
+        second.evaluation_counts[packet.get_operator()] += 1;
+        second.quorum_count += usize::from(is_third);
     }
 
     pub(super) fn record_shedding(&mut self, packet: Packet, is_first: bool, time: Duration) {
@@ -146,6 +140,32 @@ impl Report {
 }
 
 impl Interval {
+    /// Adds the results of another period or another range of accounts.
+    pub fn merge(&mut self, other: &Self) {
+        self.latencies.extend(&other.latencies);
+        self.returning_latencies.extend(&other.returning_latencies);
+        self.https_latencies.extend(&other.https_latencies);
+        self.write_latencies.extend(&other.write_latencies);
+        self.floors.extend(&other.floors);
+        self.capacity_floors.extend(&other.capacity_floors);
+        self.verdict_delays.extend(&other.verdict_delays);
+        self.begun_connection_count += other.begun_connection_count;
+        self.success_count += other.success_count;
+        self.quorum_count += other.quorum_count;
+        self.first_shed_count += other.first_shed_count;
+        self.operation_count += other.operation_count;
+        for operator in 0..OPERATOR_COUNT {
+            self.packet_counts[operator] += other.packet_counts[operator];
+            self.shed_counts[operator] += other.shed_counts[operator];
+            self.drop_counts[operator] += other.drop_counts[operator];
+            self.connection_counts[operator] += other.connection_counts[operator];
+            self.evaluation_counts[operator] += other.evaluation_counts[operator];
+            self.finish_counts[operator] += other.finish_counts[operator];
+            self.network_times[operator] += other.network_times[operator];
+            self.cpu_times[operator] += other.cpu_times[operator];
+        }
+    }
+
     /// Returns the `fraction` quantile of `samples` in milliseconds, or 0 if there are none.
     pub fn compute_quantile(samples: &[u32], fraction: f64) -> f64 {
         if samples.is_empty() {

@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use splitpass_client_core::Carrier;
 use splitpass_protocol::OPERATOR_COUNT;
 
-use super::Costs;
+use super::{Costs, NetworkCosts};
 
 /// The operations per second of `peak.toml`. Its 30,000 logins include 3% typos, 1% unknown usernames
 /// and 0.5% abandoned ones. A botnet's guess never finishes.
@@ -34,6 +34,10 @@ pub struct Scenario {
     pub core_count: usize,
     /// The speed of every core, relative to `costs`.
     pub speed: f64,
+    /// The part of its cores' time that each node's machine gets from its host.
+    pub machine_speeds: [f64; OPERATOR_COUNT],
+    /// What packets cost a machine, or `None` if its network card does the work.
+    pub network: Option<NetworkCosts>,
     /// What each kind of work costs.
     pub costs: Costs,
     /// Whether each node stops for 20 to 100 ms about every 2 s, and for 500 ms once a minute.
@@ -99,6 +103,8 @@ impl Scenario {
             loss: 0.001,
             core_count: 1,
             speed: 1.0,
+            machine_speeds: [1.0; OPERATOR_COUNT],
+            network: None,
             costs: Costs::VIRTUAL_MACHINE,
             has_stalls: false,
             faults: Vec::new(),
@@ -157,8 +163,20 @@ impl Scenario {
         self
     }
 
+    /// Lets a node run for only a fifth of every 20 ms of `period_s`, as `splitpass-bench run` does.
+    pub fn with_starvation(mut self, operator: usize, period_s: Range<u64>) -> Self {
+        let ([run_time, cycle], period) =
+            ([4, 20].map(Duration::from_millis), convert_seconds(period_s));
+        let starts = (0..).map(|index| period.start + cycle * index);
+        let stops = starts.take_while(|start| *start < period.end);
+        let build_fault =
+            |start| Fault { operator, period: start + run_time..start + cycle, speed: 0.0 };
+        self.faults.extend(stops.map(build_fault));
+        self
+    }
+
     /// Returns the operations per second of the peak's mix that use all of a node's processor time,
-    /// with full batches and no retransmission.
+    /// with full batches, no retransmission and no [`Self::network`].
     pub fn compute_capacity(&self) -> f64 {
         let [start, finish] = self.costs.get_round_costs();
         let get_cost = |kind| match kind {
