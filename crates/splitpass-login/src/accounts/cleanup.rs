@@ -1,7 +1,7 @@
 //! Deletes expired rows, and finishes deletions and moves. Each step is repeated until it succeeds.
 
 use futures::StreamExt as _;
-use splitpass_client::Action;
+use splitpass_client::{Action, Ticket};
 use tokio::time::Instant;
 
 use super::sessions::{end_sessions, list_ids, release_sessions};
@@ -142,18 +142,23 @@ async fn replace_id(service: &Service, id: &str) -> anyhow::Result<String> {
 
 /// Frees a deleted account's username once the operators have shown that its record is gone. Without
 /// the `erase` action they cannot, because a changed password looks like a deleted one.
-pub(super) async fn free_username(
+async fn free_username(service: &Service, id: &str, username: &str) -> anyhow::Result<()> {
+    if let Some(ticket) = authorize_erasure(service, id, username).await? {
+        service.accounts.cluster.erase_account(username, &ticket).await?;
+        let sql = "UPDATE accounts SET username = NULL WHERE id = $1";
+        service.database.execute(sql, params![id]).await?;
+    }
+    Ok(())
+}
+
+/// Returns an `erase` ticket if the row `id` still has `username`. The ticket is older than that
+/// check, so it cannot erase a later holder of the username.
+pub(super) async fn authorize_erasure(
     service: &Service,
     id: &str,
     username: &str,
-) -> anyhow::Result<()> {
-    let (cluster, database) = (&service.accounts.cluster, &service.database);
-    let Some(ticket) = cluster.issue_ticket(username, Action::Erase) else { return Ok(()) };
-    // The ticket is older than this check, so it cannot erase a later holder of the username.
+) -> Result<Option<Ticket>, DatabaseError> {
+    let ticket = service.accounts.cluster.issue_ticket(username, Action::Erase);
     let sql = "SELECT 1 FROM accounts WHERE id = $1 AND username = $2";
-    if database.query_optional(sql, params![id, username]).await?.is_some() {
-        cluster.erase_account(username, &ticket).await?;
-        database.execute("UPDATE accounts SET username = NULL WHERE id = $1", params![id]).await?;
-    }
-    Ok(())
+    Ok(service.database.query_optional(sql, params![id, username]).await?.and(ticket))
 }

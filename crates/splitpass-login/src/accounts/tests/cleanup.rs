@@ -1,5 +1,5 @@
 use super::support::{Fixture, create_browser, test_both_databases};
-use crate::accounts::cleanup::{clean_up_accounts, delete_expired_rows, free_username};
+use crate::accounts::cleanup::{authorize_erasure, clean_up_accounts, delete_expired_rows};
 use crate::accounts::decoys::{lower_decoy_fraction, raise_decoy_fraction};
 use crate::database::params;
 
@@ -33,10 +33,14 @@ async fn paused_cleanup_erases_no_later_account_of_the_address(fixture: &Fixture
     let transaction = store.begin("test").await.unwrap();
     transaction.delete(&account, 0).await.unwrap();
     transaction.commit().await.unwrap();
+    let ticket = authorize_erasure(service, &account.id, &account.username).await.unwrap().unwrap();
     clean_up_accounts(service).await.unwrap();
     let successor = fixture.create_account_for(&account.email).await;
     assert_eq!(successor.username, account.username);
-    free_username(service, &store.derive_pseudonym(&account.id), &account.username).await.unwrap();
+    // The pause may have begun before the check, or after it.
+    let pseudonym = store.derive_pseudonym(&account.id);
+    assert!(authorize_erasure(service, &pseudonym, &account.username).await.unwrap().is_none());
+    service.accounts.cluster.erase_account(&account.username, &ticket).await.unwrap_err();
     fixture.log_in(&mut create_browser(), &successor).await;
 }
 
