@@ -73,6 +73,19 @@ describe("the new recovery code", { concurrency: CONCURRENCY }, () => {
     }
   }
 
+  it("stays on the page if its link has ended before the next submission", async () => {
+    await using device = await deployment.createDevice();
+    const { email } = await deployment.createUser();
+    const page = await device.open(await deployment.requestLink("forgot-password", email));
+    await page.route("**/api/login", (route) => route.abort());
+    await submitForm(page, "Set the password", { "New password": NEW_PASSWORD });
+    await waitForResult(page);
+    await deployment.runCommand("resume-account", email);
+    await submitForm(page, "Set the password");
+    assert.equal(await waitForResult(page), "This link did not work");
+    await assertShowsValidCode(page, email);
+  });
+
   it("stays on the page, which does not call the old one wrong, after another password", async () => {
     await using device = await deployment.createDevice();
     const { email, recoveryCode } = await deployment.createUser();

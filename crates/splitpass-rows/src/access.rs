@@ -4,9 +4,9 @@
 
 use std::time::Duration;
 
-use crate::FormatError;
 use crate::rules::{Rule, find_rule};
 use crate::values::{is_later_than, is_null, is_set, parse_boolean};
+use crate::{FormatError, keycloak};
 
 /// An error quotes at most this many characters of a column's name.
 const MAX_NAME_LENGTH: usize = 64;
@@ -61,7 +61,14 @@ impl AccessRules {
         let has_status =
             |statuses: &[&str]| statuses.iter().any(|it| it.eq_ignore_ascii_case(text));
         match rule {
-            Rule::Unrelated => Ok(false),
+            Rule::Unrelated | Rule::UnrelatedObject => Ok(false),
+            Rule::Attributes => {
+                Ok(serde_json::from_str(text).is_ok_and(|it| keycloak::has_ban(&it, false)))
+            }
+            Rule::Roles => {
+                let mut names = text.split(|it| "\"',;|/ []{}".contains(it));
+                Ok(names.any(|name| BANNED_STATUSES.iter().any(|it| it.eq_ignore_ascii_case(name))))
+            }
             _ if is_null(text) => Ok(false),
             Rule::BanIf(banned_value) => match parse_boolean(text) {
                 Some(value) => Ok(value == banned_value),

@@ -8,6 +8,7 @@ use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 
 use crate::column::{Cells, RawRow};
+use crate::rules::{Rule, find_rule};
 use crate::source::{LINE_ENDS, Source};
 use crate::{Column, FormatError, MAX_ROW_BYTES, keycloak};
 
@@ -69,6 +70,11 @@ impl Members {
             match (keycloak::list_conditions(&name, &value, is_federated), value) {
                 (Some(conditions), _) => texts.extend(conditions),
                 (None, Value::String(text)) => texts.push((name, text)),
+                (None, Value::Object(members)) if find_rule(&name) == Some(Rule::Unrelated) => {
+                    texts.extend(
+                        members.iter().map(|(key, it)| (format!("{name}.{key}"), it.to_string())),
+                    );
+                }
                 (None, value) => texts.push((name, value.to_string())),
             }
         }

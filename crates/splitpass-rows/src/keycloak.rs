@@ -2,6 +2,8 @@
 
 use serde_json::Value;
 
+use crate::values::is_set;
+
 /// The start of the id of a storage provider's user, whose state is in `attributes`.
 pub(crate) const FEDERATED_ID_PREFIX: &str = "f:";
 
@@ -23,7 +25,10 @@ pub(crate) fn list_conditions(
     let build_condition =
         |child: &str, is_true: bool| (format!("{name}.{child}"), is_true.to_string());
     let describe_credential = |credential: &Value| match credential["type"].as_str() {
-        Some("password") => build_condition("temporary", credential["temporary"] == true),
+        Some("password") => build_condition(
+            "temporary",
+            is_set(credential["temporary"].to_string().trim_matches('"')),
+        ),
         Some(kind) => build_condition(kind, kind != "password-history"),
         None => build_condition("unknown", true),
     };
@@ -45,7 +50,7 @@ pub(crate) fn list_conditions(
 
 /// Keycloak reads any `ENABLED` but `true` as false. Malformed `attributes` of a federated user may
 /// contain a ban, so they count as one.
-fn has_ban(attributes: &Value, is_federated: bool) -> bool {
+pub(crate) fn has_ban(attributes: &Value, is_federated: bool) -> bool {
     match attributes.get("ENABLED") {
         Some(_) => {
             !get_attribute(attributes, "ENABLED").is_some_and(|it| it.eq_ignore_ascii_case("true"))

@@ -6,10 +6,16 @@ use std::time::Duration;
 const MAX_LOCKOUT: Duration = Duration::from_secs(86_400);
 
 /// What a column's value means for the user's access.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Rule {
     /// Nothing.
     Unrelated,
+    /// Nothing, and neither do its members.
+    UnrelatedObject,
+    /// Keycloak's `attributes` as text.
+    Attributes,
+    /// Names, of which one such as `banned` bans the user.
+    Roles,
     /// A Boolean that bans the user if it has this value.
     BanIf(bool),
     /// The time at which a ban began.
@@ -25,13 +31,14 @@ pub(crate) enum Rule {
 }
 
 /// Ignores case, separators between words and a leading `is`. Without a rule of its own, `a.b` has
-/// that of `a`.
+/// that of `a`, unless `a` should have no members. MongoDB writes a type as one, like `a.$date`.
 pub(crate) fn find_rule(name: &str) -> Option<Rule> {
     let mut key = name.to_ascii_lowercase();
     key.retain(|character| !matches!(character, '_' | '-' | ' '));
-    (find_rule_by_key(&key))
-        .or_else(|| find_rule_by_key(key.strip_prefix("is")?))
-        .or_else(|| find_rule_by_key(key.split_once('.')?.0))
+    (find_rule_by_key(&key)).or_else(|| find_rule_by_key(key.strip_prefix("is")?)).or_else(|| {
+        let (parent, child) = key.split_once('.')?;
+        find_rule_by_key(parent).filter(|rule| *rule != Rule::Unrelated || child.starts_with('$'))
+    })
 }
 
 #[rustfmt::skip]
@@ -61,28 +68,32 @@ fn find_rule_by_key(key: &str) -> Option<Rule> {
         "requiredactions" | "credentials.temporary" | "mustchangepassword" | "forcepasswordchange"
         | "forcepasswordreset" | "passwordresetrequired" | "passwordexpired" => Rule::RequiredAction,
 
+        "attributes" => Rule::Attributes,
+        "role" | "roles" | "groups" => Rule::Roles,
+        "address" | "usermetadata" | "customattributes" | "provideruserinfo" | "clientroles"
+        | "applicationroles" | "access" | "userprofilemetadata" => Rule::UnrelatedObject,
+
         // The import's own columns
         "id" | "localid" | "hash" | "passwordhash" | "salt" | "email" | "emailverified"
         | "emailconfirmed"
         // A profile
         | "userid" | "uuid" | "username" | "login" | "password" | "name" | "fullname" | "displayname"
-        | "nickname" | "firstname" | "lastname" | "givenname" | "familyname" | "address" | "city"
+        | "nickname" | "firstname" | "lastname" | "givenname" | "familyname" | "city"
         | "country" | "company" | "phone" | "phonenumber" | "locale" | "language" | "timezone"
-        | "picture" | "avatar" | "avatarurl" | "photourl" | "note" | "notes" | "role" | "roles"
-        | "groups" | "admin" | "staff" | "superuser" | "usermetadata"
+        | "picture" | "avatar" | "avatarurl" | "photourl" | "note" | "notes"
+        | "admin" | "staff" | "superuser"
         // Its history
         | "created" | "createdat" | "updated" | "updatedat" | "datejoined" | "lastlogin"
         | "lastloginat" | "lastsigninat" | "emailverifiedat" | "emailconfirmedat"
         // Firebase
-        | "lastsignedinat" | "customattributes" | "provideruserinfo"
+        | "lastsignedinat"
         // ASP.NET Identity
         | "normalizedusername" | "normalizedemail" | "securitystamp" | "concurrencystamp"
         | "phonenumberconfirmed" | "lockoutenabled" | "accessfailedcount" | "discriminator"
         // Keycloak
-        | "createdtimestamp" | "attributes" | "notbefore" | "realmroles" | "clientroles"
-        | "applicationroles" | "clientconsents" | "federatedidentities" | "sociallinks"
-        | "federationlink" | "serviceaccountclientid" | "origin" | "self" | "access"
-        | "userprofilemetadata" => Rule::Unrelated,
+        | "createdtimestamp" | "notbefore" | "realmroles" | "clientconsents" | "federatedidentities"
+        | "sociallinks" | "federationlink" | "serviceaccountclientid" | "origin" | "self"
+            => Rule::Unrelated,
 
         _ => return None,
     })

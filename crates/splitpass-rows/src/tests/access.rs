@@ -149,6 +149,30 @@ fn an_unknown_column_is_refused_unless_it_is_ignored() {
 }
 
 #[test]
+fn a_ban_inside_another_column_is_not_lost() {
+    let read_member = |member: &str| {
+        read_access(&format!(r#"{{"id":1,"hash":"x","email":"a@b.c",{member}}}"#), &[])
+    };
+    for (member, name) in [
+        (r#""login.disabled":true"#, "login.disabled"),
+        (r#""password":{"expired":true}"#, "password.expired"),
+    ] {
+        assert_eq!(read_member(member), Err(FormatError::UnknownColumns(name.to_owned())));
+    }
+    let expected = FormatError::RequiredAction("credentials.temporary".to_owned());
+    assert_eq!(
+        read_member(r#""credentials":[{"type":"password","temporary":"true"}]"#),
+        Err(expected)
+    );
+    assert_eq!(read_member(r#""roles":["user","Banned"]"#), Ok(true));
+    assert_eq!(read_column("role", "banned"), Ok(true));
+    assert_eq!(read_column("role", "deleted-items-admin"), Ok(false));
+    assert_eq!(read_member(r#""created_at":{"$date":1},"user_metadata":{"a":1}"#), Ok(false));
+    let csv = "id;hash;email;attributes\n1;x;a@b.c;{\"ENABLED\":[\"false\"]}\n";
+    assert_eq!(read_access(csv, &[]), Ok(true));
+}
+
+#[test]
 fn a_whole_table_of_asp_net_identity_has_no_unknown_column() {
     let csv = "Id,UserName,NormalizedUserName,Email,NormalizedEmail,EmailConfirmed,PasswordHash,\
         SecurityStamp,ConcurrencyStamp,PhoneNumber,PhoneNumberConfirmed,TwoFactorEnabled,LockoutEnd,\

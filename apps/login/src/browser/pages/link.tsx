@@ -1,5 +1,6 @@
 // The page that an e-mailed link opens.
 
+import type { ComponentChildren } from "preact";
 import { useEffect, useState } from "preact/hooks";
 
 import { type Api, getPagePath } from "../../protocol.js";
@@ -66,10 +67,12 @@ function isUnusable(error: unknown): boolean {
   return hasCode(error, "invalid_link", "link_claimed");
 }
 
-function InvalidLinkView({ link, reason }: { link: string; reason: string }) {
+function InvalidLinkView(props: { link: string; reason: string; children?: ComponentChildren }) {
+  const { link, reason, children } = props;
   return (
     <View title="This link did not work">
       <p role="alert">{reason}</p>
+      {children}
       <p class="links">
         <a href="/account">Log in</a>
         <a href={getRetryPath(link)}>Get a new link</a>
@@ -89,13 +92,18 @@ async function finishLink(
   password: string,
   { purpose, returnPath }: Pick<Details, "purpose" | "returnPath">,
   runFlow: () => Promise<LoginResult>,
+  notice?: ComponentChildren,
 ) {
   try {
     const result = await redeemLink(link, password, COMPLETED_STATES[purpose], runFlow);
     return await completeLogin(result, returnPath);
   } catch (error) {
     if (!isUnusable(error)) throw error;
-    return <InvalidLinkView link={link} reason={await describeError(error)} />;
+    return (
+      <InvalidLinkView link={link} reason={await describeError(error)}>
+        {notice}
+      </InvalidLinkView>
+    );
   }
 }
 
@@ -108,12 +116,17 @@ function PasswordView({
 }: Details & { link: string }) {
   const [hasCodeField, setHasCodeField] = useState(needsRecoveryCode);
   const [newCode, setNewCode] = useState<string>();
+  const notice = newCode && <NewCodeNotice code={newCode} email={email} />;
   function submit(getValue: (name: string) => string) {
     const password = getValue("new-password");
     checkNewPassword(password, email);
     let createdCode: string | undefined;
-    return finishLink(link, password, { purpose: "password", returnPath }, () =>
-      setPassword(link, password, getValue("code"), (code) => (createdCode = code)),
+    return finishLink(
+      link,
+      password,
+      { purpose: "password", returnPath },
+      () => setPassword(link, password, getValue("code"), (code) => (createdCode = code)),
+      notice,
     ).catch((error: unknown) => {
       if (createdCode) setNewCode(createdCode);
       if (error instanceof ExistingPasswordError) setHasCodeField(true);
@@ -122,7 +135,7 @@ function PasswordView({
   }
   return (
     <View title={isSignUp ? "Choose a password" : "Choose a new password"}>
-      {newCode && <NewCodeNotice code={newCode} email={email} />}
+      {notice}
       <Form button={isSignUp ? "Create the account" : "Set the password"} onSubmit={submit}>
         <AddressField value={email} />
         {hasCodeField && <CodeField isOptional={!needsRecoveryCode} />}
