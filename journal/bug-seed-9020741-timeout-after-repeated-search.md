@@ -1,4 +1,4 @@
-# A timeout just after a repeated search hides a rejection (open)
+# A timeout just after a repeated search hides a rejection
 
 **Found by** a language model that ran the simulator's seed 9020741. It fails with 0.4.0 too.
 
@@ -7,6 +7,9 @@
 **Cause.** A login that awaits a silent operator renews its timestamp after a third of the context's lifetime, and then repeats its search. That operator is excluded only 500 ms after
 the latest search, and the timeout came 77 ms after one. The scenario's guess window of 36 s renews the timestamp every second. By reading, the default window does so after 10 s, so it takes a longer timeout.
 
-**Why it is open.** Counting the 500 ms from the first search may cure it, but that rule also keeps a correct password from being reported as wrong beside liars. No fix was tried. The result is a refusal to decide, and not a wrong verdict.
+**Seen again** in seed 10 of commit `f752ba58`, 257 ms after a search. A relay forged `Overloaded` hints there, and the first guess blamed those. A trace of the verdict's inputs refuted it.
 
-**Test.** `known_issue_wrong_password_is_rejected_beside_two_silent_operators_with_a_short_window` is expected to fail. Its control has the default window.
+**Fix.** A repeated search by the same members keeps the earlier search's end time, if that was at least 500 ms before it began. The silent operators have then had their repetition, and a
+timeout just before the new search would have given the same verdict.
+
+**Test.** `wrong_password_is_rejected_beside_two_silent_operators_with_a_short_window` was the expected failure.

@@ -38,8 +38,8 @@ use splitpass_protocol::transport::PriorityToken;
 use splitpass_protocol::{AttemptId, OPERATOR_COUNT, OperatorIndex, THRESHOLD, Timestamp};
 
 use self::decision::{
-    Action, KeyChange, Retry, Verdict, find_awaited_operator, is_limit_full, select_action,
-    select_connection_policy,
+    Action, KeyChange, REPETITION_TIMEOUT, Retry, Verdict, find_awaited_operator, is_limit_full,
+    select_action, select_connection_policy,
 };
 use self::handshake::{Candidate, ElementOrigin, MIN_TIME_AFTER_SEARCH, SearchResult};
 pub(super) use self::handshake::{Handshake, UndecidedAttempt};
@@ -607,6 +607,12 @@ impl Login {
                     // the verdict needs their silence.
                     self.exchange.operation.extend_deadline(MIN_TIME_AFTER_SEARCH);
                 }
+                // A new context repeats the search, but the absent operators have had their time.
+                let end_time = previous
+                    .filter(|it| {
+                        it.members == members && it.end_time + REPETITION_TIMEOUT <= start_time
+                    })
+                    .map_or(self.exchange.get_time(), |it| it.end_time);
                 self.state.rejection = Some(Rejection {
                     context: self.state.context,
                     version_tag,
@@ -614,7 +620,7 @@ impl Login {
                     members,
                     is_consistent: was_consistent && is_consistent,
                     first_start_time: previous.map_or(start_time, |it| it.first_start_time),
-                    end_time: self.exchange.get_time(),
+                    end_time,
                     deadline,
                 });
             }

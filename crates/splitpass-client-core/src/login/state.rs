@@ -133,7 +133,7 @@ pub(super) struct Rejection {
     pub members: OperatorSet,
     /// Whether the evaluations of this search and of each earlier one are on one polynomial.
     pub is_consistent: bool,
-    /// When the login's first such search began, and when this one ended.
+    /// When the login's first such search began, and when the first by these members ended.
     pub first_start_time: Duration,
     pub end_time: Duration,
     /// The operation's deadline before the first such search extended it.

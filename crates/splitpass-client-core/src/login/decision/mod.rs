@@ -12,7 +12,9 @@ use std::time::Duration;
 use splitpass_protocol::THRESHOLD;
 use splitpass_protocol::subsets::{OperatorSet, select_by_rank};
 
-pub(super) use self::rejection::{find_awaited_operator, select_connection_policy};
+pub(super) use self::rejection::{
+    REPETITION_TIMEOUT, find_awaited_operator, select_connection_policy,
+};
 use super::state::{OperatorState, Phase, Reply, Stage, State};
 use crate::delivery::Reachability;
 use crate::delivery::timers::{REQUEST_TIMEOUT, scale};

@@ -20,7 +20,7 @@ use crate::login::state::{OperatorState, Rejection, Reply, State};
 /// and leaves 250 ms for the first round of a verdict within 2 s.
 const SILENCE_TIMEOUT: Duration = scale(REQUEST_TIMEOUT, 7, 4);
 /// How long it waits after a slow search, during which no request is repeated.
-const REPETITION_TIMEOUT: Duration = scale(REQUEST_TIMEOUT, 1, 2);
+pub(in crate::login) const REPETITION_TIMEOUT: Duration = scale(REQUEST_TIMEOUT, 1, 2);
 /// How long it waits after the request began to use the last carrier, which a slow search or a relay
 /// can delay. It covers a round trip and a start that waits for capacity.
 const LAST_CARRIER_TIMEOUT: Duration = scale(REQUEST_TIMEOUT, 3, 4);

@@ -119,25 +119,3 @@ fn session_is_checked_while_a_write_reaches_the_operators() {
     assert!(!is_unavailable, "three operators that a write splits give no verdict");
     assert_eq!(result, Ok(false));
 }
-
-/// A short guess window renews the timestamp about every second, and each renewal repeats the search.
-#[test]
-#[should_panic(expected = "the timeout follows a repeated search too closely")]
-fn known_issue_wrong_password_is_rejected_beside_two_silent_operators_with_a_short_window() {
-    let list_errors = |guess_window_s| -> Vec<_> {
-        let timeouts = (70..100).map(|index| index * SECOND / 10);
-        let log_in = |timeout| {
-            let mut config = SimulationConfig::default();
-            config.settings.guess_window_s = guess_window_s;
-            let fixture = Fixture::with_config(1, config);
-            fixture.delay_requests(|operator, _| delay_if(operator > 3, NEVER));
-            let client = fixture.configure_client(|config| config.timeout = timeout);
-            fixture.log_in_with(&client, "wrong password", None).0.err()
-        };
-        timeouts.map(log_in).filter(|it| *it != Some(ClientError::InvalidCredentials)).collect()
-    };
-    assert_eq!(list_errors(3600), []);
-    let errors = list_errors(36);
-    assert!(errors.iter().all(|it| matches!(it, Some(ClientError::Unavailable(_)))), "{errors:?}");
-    assert!(errors.is_empty(), "the timeout follows a repeated search too closely");
-}

@@ -90,3 +90,21 @@ fn wrong_password_is_reported_if_the_timeout_interrupts_a_retry_with_a_new_times
         assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials, "{timeout:?}");
     }
 }
+
+/// A short guess window renews the timestamp about every second, and each renewal repeats the search.
+#[test]
+fn wrong_password_is_rejected_beside_two_silent_operators_with_a_short_window() {
+    let list_errors = |guess_window_s| -> Vec<_> {
+        let timeouts = (70..100).map(|index| index * SECOND / 10);
+        let log_in = |timeout| {
+            let mut config = SimulationConfig::default();
+            config.settings.guess_window_s = guess_window_s;
+            let fixture = Fixture::with_config(1, config);
+            fixture.delay_requests(|operator, _| delay_if(operator > 3, NEVER));
+            let client = fixture.configure_client(|config| config.timeout = timeout);
+            fixture.log_in_with(&client, "wrong password", None).0.err()
+        };
+        timeouts.map(log_in).filter(|it| *it != Some(ClientError::InvalidCredentials)).collect()
+    };
+    assert_eq!([3600, 36].map(list_errors), [[], []]);
+}

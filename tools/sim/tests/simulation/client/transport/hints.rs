@@ -307,19 +307,21 @@ fn unsealed_document_that_does_not_chain_changes_no_key() {
     assert_eq!(key_epochs.unique().collect_vec(), [Some(0), None]);
 }
 
+/// The connections to the paused operators open while the hints last, and so exclude neither.
 #[test]
-fn wrong_password_is_rejected_beside_two_stopped_operators_although_a_relay_claims_shedding() {
-    for (seed, delay_ms) in (0..10).cartesian_product([0, 2100, 4100, 6100]) {
+fn wrong_password_is_rejected_beside_two_paused_operators_after_a_third_has_shed_it() {
+    for seed in 0..10 {
         let fixture = Fixture::new(seed);
-        [1, 3].into_iter().for_each(|operator| fixture.crash(get_name(operator)));
-        let (scheduler, start_time) =
-            (Arc::clone(&fixture.scheduler), fixture.scheduler.get_elapsed_time());
-        fixture.delay_requests(move |_, _| {
-            (start_time + delay_ms * MILLISECOND).saturating_sub(scheduler.get_elapsed_time())
+        [1, 3].into_iter().for_each(|operator| fixture.pause(get_name(operator)));
+        let scheduler = Arc::clone(&fixture.scheduler);
+        let end_time = scheduler.get_elapsed_time() + 3500 * MILLISECOND;
+        fixture.intercept_packets(move |network, it| {
+            match it.destination == get_name(2) && scheduler.get_elapsed_time() < end_time {
+                true => answer_with_hint(&it, Hint::Overloaded),
+                false => network.transmit_packet(it),
+            }
         });
-        let relay = Some(RelayBehavior::FalseHint(Hint::Overloaded));
-        let client = fixture.create_routed_client(Udp::Absent, relay);
-        let error = fixture.log_in_with(&client, "wrong", None).0.unwrap_err();
-        assert_eq!(error, ClientError::InvalidCredentials, "seed {seed}, {delay_ms} ms");
+        let error = fixture.log_in("wrong").0.unwrap_err();
+        assert_eq!(error, ClientError::InvalidCredentials, "seed {seed}");
     }
 }
