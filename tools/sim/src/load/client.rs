@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use rand::RngExt as _;
 use splitpass_client_core::Carrier;
-use splitpass_client_core::delivery::{Conditions, Mode, Output, RequestKind, Scheduler, Transmit};
+use splitpass_client_core::delivery::{
+    Conditions, ConnectionPolicy, Mode, Output, RequestKind, Scheduler, Transmit,
+};
 use splitpass_protocol::transport::{ReplyBody, ReplyPacket, RequestPacket};
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
@@ -18,6 +20,8 @@ const MIN_COMMIT_TIMEOUT: Duration = Duration::from_secs(4);
 const LINGER_DURATION: Duration = Duration::from_millis(500);
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(1750);
 const LAST_CARRIER_TIMEOUT: Duration = Duration::from_millis(750);
+/// Nodes report a peer as silent after this time.
+const OUTAGE_DELAY: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Clients {
@@ -179,7 +183,10 @@ impl Login {
         {
             self.search_time = Some(world.now);
             if self.kind.is_correct() {
-                self.scheduler.deliveries.iter_mut().for_each(|it| it.fallback_time = world.now);
+                self.scheduler.begin_round(world.now);
+            } else {
+                self.scheduler.conditions.connection_policy =
+                    ConnectionPolicy::From(self.deadline - TIMEOUT / 3);
             }
         }
         if self.search_time.is_some() && self.kind.is_correct() {
@@ -214,7 +221,7 @@ impl Login {
     /// Ends or retries the login if that is due. Returns when to call this again.
     fn handle_timers(&mut self, world: &mut World) -> Duration {
         let now = world.now;
-        let verdict_time = self.compute_verdict_time(now);
+        let verdict_time = self.compute_verdict_time(world);
         if verdict_time.min(self.deadline) <= now {
             self.record_result(world, verdict_time <= now);
             return Duration::MAX;
@@ -236,16 +243,25 @@ impl Login {
         self.scheduler.poll_retry_timeout().min(verdict_time)
     }
 
-    /// A password is wrong once every operator has evaluated it or has been silent on every carrier.
-    fn compute_verdict_time(&self, now: Duration) -> Duration {
+    /// A password is wrong once every operator has evaluated it or has been silent on every carrier, or
+    /// once the four others report its outage. The model leaves out the packets of that query.
+    fn compute_verdict_time(&self, world: &World) -> Duration {
+        let now = world.now;
         let (LoginKind::Typo, Some(search_time)) = (self.kind, self.search_time) else {
             return Duration::MAX;
         };
-        let times = self.operators.iter().zip(&self.scheduler.deliveries).map(|(it, delivery)| {
+        let has_four = self.count_operators(|it| it.stage == Stage::Evaluated) > THRESHOLD;
+        let operators = self.operators.iter().zip(&self.scheduler.deliveries).enumerate();
+        let times = operators.map(|(operator, (it, delivery))| {
             let last_carrier_time = delivery.silence.last_carrier_time.unwrap_or(now);
             match it.stage {
                 Stage::Evaluated => now,
                 _ if delivery.reply_carrier.is_some() => Duration::MAX,
+                _ if has_four && world.scenario.has_been_paused(operator, now, OUTAGE_DELAY) => {
+                    delivery
+                        .get_silence_timeout(&self.scheduler.conditions)
+                        .unwrap_or(Duration::MAX)
+                }
                 _ => (search_time + SILENCE_TIMEOUT).max(last_carrier_time + LAST_CARRIER_TIMEOUT),
             }
         });

@@ -190,6 +190,20 @@ impl Scenario {
         (1e6 * self.speed * self.core_count as f64 - commit_cost) * total_rate / total_cost
     }
 
+    /// Returns whether one fault has stopped `operator` for the whole `duration` before `now`.
+    pub(super) fn has_been_paused(
+        &self,
+        operator: usize,
+        now: Duration,
+        duration: Duration,
+    ) -> bool {
+        self.faults.iter().any(|Fault { operator: other, period, speed }| {
+            *other == operator
+                && *speed == 0.0
+                && (period.start + duration..period.end).contains(&now)
+        })
+    }
+
     /// Returns when the last load ends.
     pub fn get_duration(&self) -> Duration {
         self.loads.iter().map(|load| load.period.end).max().unwrap_or_default()

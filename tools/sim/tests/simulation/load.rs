@@ -1,5 +1,6 @@
 //! Admission and delivery together, in the load model.
 
+mod busy_cluster;
 mod known_issues;
 
 use std::ops::Range;
