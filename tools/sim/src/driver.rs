@@ -8,7 +8,7 @@ use futures::future::{BoxFuture, ready};
 use rand::Rng as _;
 use splitpass_client_core::{Carriers, Platform};
 use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, StretchedOutput, stretch};
-use splitpass_node::{Environment, NetworkError, PeerRequestClass};
+use splitpass_node::{Environment, NetworkError, PeerRequestClass, TableScale};
 use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::{OperatorIndex, Timestamp};
 
@@ -30,6 +30,8 @@ pub struct Driver {
     pub host: Host,
     /// What happens to a client's datagrams.
     pub udp: Udp,
+    /// The size of a node's tables.
+    pub table_scale: TableScale,
 }
 
 /// Implements the methods that [`Environment`] and [`Platform`] share.
@@ -63,6 +65,10 @@ impl Environment for Driver {
 
     fn pad_duration(&self, start_time: Duration) -> BoxFuture<'static, ()> {
         Arc::clone(&self.clock).sleep_until(start_time + self.clock.get_padded_duration()).boxed()
+    }
+
+    fn get_table_scale(&self) -> TableScale {
+        self.table_scale
     }
 
     fn call_peer(

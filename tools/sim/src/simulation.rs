@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use splitpass_client_core::{Client, ClientConfig, PasswordPolicy};
 use splitpass_crypto::{Argon2Profile, ExchangeKey, SymmetricKey};
 use splitpass_node::ownership::initialize_store;
-use splitpass_node::{Node, NodeParameters, StoreOrigin};
+use splitpass_node::{Node, NodeParameters, StoreOrigin, TableScale};
 use splitpass_protocol::cluster::{
     Cluster, EpochKeys, GeneratedCluster, OperatorChange, OperatorEntry, OperatorKeys, Settings,
     SignUp, SignedUpdate, generate_cluster,
@@ -28,6 +28,8 @@ pub struct SimulationConfig {
     pub settings: Settings,
     /// The number of nodes of each operator. Default: 1.
     pub node_counts: [u16; OPERATOR_COUNT],
+    /// What a memory limit leaves of the nodes' tables. Default: all.
+    pub table_scale: TableScale,
 }
 
 /// Five operators' nodes on one scheduler and one network. A panic prints the seed.
@@ -39,6 +41,7 @@ pub struct Simulation {
     /// The private key of the default application.
     pub application_key: ExchangeKey,
     seed: u64,
+    table_scale: TableScale,
     setup: Mutex<GeneratedCluster>,
     machines: Mutex<BTreeMap<NodeName, Machine>>,
 }
@@ -61,7 +64,7 @@ impl Default for SimulationConfig {
             sign_up: SignUp::Open,
             ..Settings::default()
         };
-        Self { settings, node_counts: [1; OPERATOR_COUNT] }
+        Self { settings, node_counts: [1; OPERATOR_COUNT], table_scale: TableScale::default() }
     }
 }
 
@@ -74,7 +77,7 @@ impl Simulation {
     /// Starts a cluster and waits until it is ready.
     pub fn with_config(
         seed: u64,
-        SimulationConfig { mut settings, node_counts }: SimulationConfig,
+        SimulationConfig { mut settings, node_counts, table_scale }: SimulationConfig,
     ) -> Self {
         let scheduler = Scheduler::new(seed);
         let application_key = scheduler.sample(ExchangeKey::generate);
@@ -86,6 +89,7 @@ impl Simulation {
             scheduler,
             application_key,
             seed,
+            table_scale,
             setup: Mutex::new(setup.expect("the settings are valid")),
             machines: Mutex::default(),
         };
@@ -419,6 +423,7 @@ impl Simulation {
             process: self.scheduler.create_process(),
             host,
             udp,
+            table_scale: self.table_scale,
         })
     }
 

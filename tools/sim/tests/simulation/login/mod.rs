@@ -16,6 +16,7 @@ mod password_proofs;
 mod refresh;
 mod reserve;
 mod reset;
+mod small_tables;
 mod versions;
 
 use std::time::Duration;

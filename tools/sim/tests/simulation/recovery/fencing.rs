@@ -151,6 +151,7 @@ fn second_process_with_the_same_node_number_does_not_take_the_partitions_back() 
             store_origin: StoreOrigin::Intact,
             store: Disk::new(&simulation.scheduler, old_image),
             environment: Arc::new(Driver {
+                table_scale: Default::default(),
                 scheduler: Arc::clone(&simulation.scheduler),
                 network: Arc::clone(&simulation.network),
                 clock: Clock::new(&simulation.scheduler),
