@@ -121,3 +121,18 @@ tried a failed relay with one login a second. With 150 generators that would hav
 `scripts/measure-peak datagram --rate 600 --duration 12`, alternately without and with `--session-check-rate 3000`, twice each. A node's
 CPU per login rose from 387 to 776 us and from 369 to 752 us. So a check costs each operator 77 us, at a load where its SIMD batches are
 mostly empty, and the checking client about 170 us.
+
+## The cost on virtual machines
+
+At full size a generator spent 2,850 us per login, where the client library needs 986 on a quiet core. I expected to find the difference in the generator, and did not.
+
+| Where | us per login | Remark |
+|---|---|---|
+| One busy machine, 625 logins/s on two threads | 1,430 | Cryptography 48%, kernel 16%, allocation and copies 9%, the client's logic 9%, Argon2id 3%, Tokio 2%, **the generator's own code 1.1%** |
+| The same at 400/s with emulated round trips, on 1, 2 and 6 threads | 1,620 to 1,890; 1,710 to 1,850; 1,930 to 2,290 | Three alternating runs. A login took 2.5, 6 and 9 context switches. |
+| Separate machines of 4 vCPUs, at 555/s each | 1,780 | The lag's p99 was 4 ms |
+
+So the rest is the price of a low rate on many threads, and of slow hosts. Fewer threads save about 15%, but their lag was higher in two of three runs: 16, 29 and 83 ms on one thread,
+against 13 to 14 on six. The lag is part of every latency, so the default stays, and `run` got `--threads`.
+
+The history is now allocated once, because growing it copied megabytes under a lock that all threads need. Its gain was not measured.

@@ -24,6 +24,11 @@ at a low rate. And state that takes longer than one run to build up is not seen.
 
 Starvation by `SIGSTOP` leaves the machine's network at full speed, unlike steal time. It takes 16 ms of every 20 from all of the node's threads.
 
+## What the first real runs found
+
+Relays sit out a run by datagram. With two runs in one command, they reached the first run's barrier with the second's options, and ended it. The barrier now names its run,
+and a host waits for its own. The rehearsal had waited for all hosts between runs, and so could not show this.
+
 ## Rehearsal
 
 Fifteen hosts in network namespaces on four busy cores: two nodes per operator, three generators and two relays, with 40,000 accounts. A run took 5 s more than
