@@ -37,6 +37,7 @@ one liar's hint must not hide an operator whose UDP is blocked.
 
 - **Rationing by the whole timeout.** A write that began 5 s into its operation connected after the deadline. Each phase now uses the time that is left.
 - **Waiting anew in each phase.** If UDP becomes blocked, each phase lost a third of its time. One route that needs HTTPS now shortens the wait to 600 ms.
+- **No copies, and nothing in their place.** In the load model, a login that was shed at 0, 1 and 4.3 s sent nothing more, although the nodes were idle long before its timeout. A backoff now ends 2 s before it.
 - **Shifted random numbers showed that ten device keys barely fitted the timeout.** Each change of the key waited for the longest backoff. A new key now gets the shortest, which also
   cured the known failure at a round trip of 2.5 s. It now takes 3.5 s.
 

@@ -71,6 +71,11 @@ impl ConnectionPolicy {
 }
 
 impl Conditions {
+    /// Returns the time that the phase had at its beginning.
+    pub(super) fn get_phase_timeout(&self) -> Duration {
+        self.timeout.saturating_sub(self.elapsed_time)
+    }
+
     /// Returns how long a download of `cluster.json` runs before another joins it. One that is
     /// arriving gets longer, but not forever, because its sender may never complete it.
     pub(crate) fn get_download_delay(&self) -> Duration {

@@ -35,7 +35,7 @@ impl Scheduler {
         let (silent_since, offset) = candidates
             .filter(|it| !self.deliveries[it.1].is_overloaded(&self.conditions))
             .min_by_key(|it| it.0)?;
-        let mut delay = self.get_timeout() / 3;
+        let mut delay = self.conditions.get_phase_timeout() / 3;
         // One route that has needed a connection makes a second likely.
         if self.deliveries.iter().any(|it| it.route.needs_connection()) {
             delay = delay.min(CONNECTION_DELAY);
@@ -44,15 +44,10 @@ impl Scheduler {
         Some((time.max(self.get_free_slot_time(silent_since)), offset))
     }
 
-    /// Returns the time that the phase has.
-    fn get_timeout(&self) -> Duration {
-        self.conditions.timeout.saturating_sub(self.conditions.elapsed_time)
-    }
-
     /// Returns from when on fewer connections are promising than the quorum lacks, for an operator
     /// that has been silent since `silent_since`.
     fn get_free_slot_time(&self, silent_since: Duration) -> Duration {
-        let timeout = self.get_timeout();
+        let timeout = self.conditions.get_phase_timeout();
         let responsive = self.list_operators(|it| {
             it.reply_carrier.is_some()
                 && (it.pending).is_none_or(|it| it.silent_since > silent_since + timeout / 6)

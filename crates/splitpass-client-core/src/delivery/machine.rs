@@ -66,6 +66,8 @@ pub struct Delivery {
     fallback: Carrier,
     /// When the silence began or `fallback` last changed.
     pub fallback_time: Duration,
+    /// When the phase began.
+    start_time: Duration,
     requests: Vec<Request>,
     pub pending: Option<Pending>,
     /// The carrier of the last reply.
@@ -121,6 +123,7 @@ impl Delivery {
         Self {
             fallback: route.get_carrier(now),
             fallback_time: now,
+            start_time: now,
             has_direct_packet: route.get_carrier(now) != Relay,
             route,
             allowed,
@@ -385,14 +388,18 @@ impl Delivery {
             let factor = 1 + u32::from(conditions.is_overloaded && timeout_count > 0);
             timeout = add_jitter(timeout * factor, conditions.jitter);
         }
+        let Some(send_time) = send_time else { return Some(Duration::ZERO) };
+        let mut due_time = send_time + timeout;
+        // A long backoff must not outlast the operation, whose overload may have ended.
+        let deadline = self.start_time.saturating_add(conditions.get_phase_timeout());
+        if send_time + 2 * LAST_RETRY_LEAD <= deadline {
+            due_time = due_time.min(deadline - LAST_RETRY_LEAD);
+        }
         // A retry could not leave before the relay's response, which may well have the reply.
-        let relay_time =
-            Some(self.get_relay_timeout(conditions)).filter(|_| self.awaits_only_relay());
-        Some(
-            send_time.map_or(Duration::ZERO, |time| {
-                (time + timeout).max(relay_time.unwrap_or_default())
-            }),
-        )
+        if self.awaits_only_relay() {
+            due_time = due_time.max(self.get_relay_timeout(conditions));
+        }
+        Some(due_time)
     }
 
     pub fn get_reachability(&self, now: Duration, conditions: &Conditions) -> Reachability {
