@@ -9,7 +9,7 @@ connection. IP fragments it where necessary, so the packet format is unchanged. 
 
 **Cost.** Up to a few more datagrams per operator for a write that takes over 400 ms.
 
-**Test.** `write_commits_by_datagram_while_no_connection_is_accepted` failed before the fix.
+**Test.** `write_commits_by_datagram_while_no_connection_is_accepted` failed before the fix. [Two datagrams](write-halves-in-the-client.md) have since replaced the fix and that test. A node of release 0.4.1 gets a new client's write only by a connection.
 
 **Measured** once, on a busy machine: five nodes on one core, 1,500 logins/s and 20 changes/s for 15 s. The generator lagged by seconds, so the figures are rough.
 

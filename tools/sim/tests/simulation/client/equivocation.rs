@@ -107,7 +107,7 @@ fn outdated_client_uses_no_signature_under_a_key_that_its_owner_has_retired() {
 
 #[test]
 fn verifier_accepts_a_new_key_that_only_one_operator_shows_it() {
-    let fixture = Fixture::without_pages(4);
+    for fixture in [Fixture::new(4), Fixture::without_pages(4)] {
     let verifier_client = fixture.create_client();
     let genesis = fixture.get_cluster();
     fixture.rotate_keys();
@@ -115,6 +115,10 @@ fn verifier_accepts_a_new_key_that_only_one_operator_shows_it() {
         if let (2.., Ok(Response::Cluster(document))) = (operator, &mut reply.result) {
             (**document, reply.cluster_digest) =
                 (genesis.get_document().clone(), *genesis.get_digest());
+        }
+        if let (2.., Ok(Response::ClusterUpdates(Some(page)))) = (operator, &mut reply.result) {
+            (*page, reply.cluster_digest) =
+                (build_forged_page(&genesis, genesis.get_document()), *genesis.get_digest());
         }
         if let (2.., Ok(Response::Status { .. })) = (operator, &reply.result) {
             reply.cluster_digest = *genesis.get_digest();
@@ -125,6 +129,7 @@ fn verifier_accepts_a_new_key_that_only_one_operator_shows_it() {
     let request = verifier::log_in_for(&fixture, &verifier);
     verifier::verify_request(&fixture, &verifier, &request).unwrap();
     assert_eq!(verifier_client.get_cluster().get_revision(), 0);
+    }
 }
 
 #[test]

@@ -30,6 +30,8 @@ use parking_lot::Mutex;
 use splitpass_client_core::{
     Client, ClientConfig, ClientError, DeviceState, LoginOptions, Session, SessionRequest,
 };
+use splitpass_crypto::compute_digest;
+use splitpass_protocol::cluster::{Cluster, ClusterDocument, UpdatesPage, UpdatesRequest};
 use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::message::{Evaluation, Reply, Request, Response, StartRequest};
 use splitpass_protocol::session::LEASE_DURATION;
@@ -195,6 +197,21 @@ impl Fixture {
 
 fn delay_if(condition: bool, delay: Duration) -> Duration {
     if condition { delay } else { Duration::ZERO }
+}
+
+/// Returns the page that turns `base` into `document`, whose further updates need not be valid.
+fn build_forged_page(base: &Cluster, document: &ClusterDocument) -> UpdatesPage {
+    let lengths = base.get_document().get_chain_lengths();
+    let empty_page = base.build_updates_page(&UpdatesRequest { lengths, page_index: 0 }).unwrap();
+    let updates: [_; 5] = std::array::from_fn(|offset| {
+        document.operator_updates[offset][lengths.operators[offset] as usize..].to_vec()
+    });
+    // The lengths and their digest precede the updates, and two empty lists follow them.
+    let bytes = [&empty_page.bytes[..56], &encode(&updates)[1..], &[0; 8]].concat();
+    let digest = compute_digest("splitpass/1/cluster-updates", &[&bytes]);
+    let page = UpdatesPage { page_count: 1, digest, bytes };
+    assert_eq!(base.apply_updates(std::slice::from_ref(&page)).unwrap().operator_updates, document.operator_updates);
+    page
 }
 
 fn is_download(request: &Request) -> bool {

@@ -159,17 +159,19 @@ fn two_fast_operators_that_never_complete_their_downloads_stop_no_login() {
 
 #[test]
 fn update_cluster_downloads_nothing_if_the_document_is_current() {
-    let fixture = Fixture::without_pages(11);
+    for fixture in [Fixture::new(11), Fixture::without_pages(11)] {
     let client = fixture.create_routed_client(Udp::Open, None);
     let download_count = limit_bandwidth(&fixture, TIME_SLICE);
     fixture.block_on(client.update_cluster()).unwrap();
     fixture.block_on(client.wait_until_idle());
     assert_eq!(download_count.load(Ordering::Relaxed), 0);
+    assert_eq!(fixture.list_receivers(is_download), [0; 0]);
+    }
 }
 
 #[test]
 fn update_cluster_uses_its_whole_timeout() {
-    let fixture = Fixture::without_pages(1);
+    for fixture in [Fixture::new(1), Fixture::without_pages(1)] {
     let client = fixture.create_client();
     fixture.rotate_keys();
     fixture.set_round_trips([1800; 5]);
@@ -185,6 +187,7 @@ fn update_cluster_uses_its_whole_timeout() {
         }
     });
     fixture.block_on(client.update_cluster()).unwrap();
+    }
 }
 
 #[test]

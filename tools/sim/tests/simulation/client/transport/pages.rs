@@ -84,3 +84,27 @@ fn unsealed_page_that_is_dropped_or_forged_leads_to_the_whole_document() {
         assert!(fixture.measure_login(&fixture.client) < SECOND);
     }
 }
+
+#[test]
+fn two_fast_operators_that_withhold_or_falsify_their_pages_stop_no_login() {
+    for (page_count, has_relay) in iproduct!([None, Some(0), Some(16), Some(255)], [false, true]) {
+        let fixture = Fixture::new(3);
+        let udp = if has_relay { Udp::Absent } else { Udp::Open };
+        let client = fixture.create_routed_client(udp, has_relay.then_some(RelayBehavior::Honest));
+        activate_keys(&fixture);
+        fixture.set_round_trips([10, 10, 100, 100, 100]);
+        fixture.intercept(
+            move |operator, request| {
+                let is_withheld = page_count.is_none() || is_whole_download(request);
+                delay_if(operator <= 2 && is_download(request) && is_withheld, NEVER)
+            },
+            move |operator, reply| {
+                if let (..=2, Ok(Response::ClusterUpdates(Some(page)))) = (operator, &mut reply.result) {
+                    (page.page_count, page.digest.0) = (page_count.unwrap(), [0; 32]);
+                }
+            },
+        );
+        let duration = fixture.measure_login(&client);
+        assert!(duration < TIMEOUT / 2, "{page_count:?}, {has_relay}: {duration:?}");
+    }
+}

@@ -17,6 +17,8 @@ struct PostCounter {
     count: Arc<AtomicUsize>,
     /// The index of the response that lacks the reply to one finish, as if that were overdue.
     incomplete_index: Option<usize>,
+    /// The digit in each URL that has one.
+    ranges: Arc<Mutex<Vec<String>>>,
 }
 
 struct CountingCarriers(Box<dyn Carriers>, PostCounter);
@@ -42,7 +44,15 @@ impl Carriers for CountingCarriers {
 
     fn post(&self, url: &str, body: Vec<u8>) -> PlatformFuture<Result<Vec<u8>, CarrierError>> {
         let index = self.1.count.fetch_add(1, Ordering::Relaxed);
-        let response = self.0.post(url, body);
+        // The simulated relay has no ranges.
+        let url = match url.split_once("/range-") {
+            Some((origin, path)) => {
+                self.1.ranges.lock().push(path[..1].to_owned());
+                [origin, &path[1..]].concat()
+            }
+            None => url.to_owned(),
+        };
+        let response = self.0.post(&url, body);
         if self.1.incomplete_index != Some(index) {
             return response;
         }
@@ -93,6 +103,24 @@ fn login_takes_two_relay_requests_if_the_first_response_has_every_running_operat
         assert_eq!(hooks.count.load(Ordering::Relaxed), 2, "{crashed:?}");
         assert_eq!(fixture.list_receivers(is_finish).len(), 5 - crashed.len());
     }
+}
+
+#[test]
+fn each_client_replaces_the_placeholder_in_the_url_by_one_digit() {
+    let fixture = Fixture::new(0);
+    let relay = Some(fixture.network.add_relay(RelayBehavior::Honest) + "/range-{range}");
+    let log_in_twice = |_| {
+        let hooks = PostCounter::default();
+        let platform = HookedPlatform { inner: fixture.create_client_driver(), hooks: hooks.clone() };
+        let config = ClientConfig { relay: relay.clone(), ..Default::default() };
+        let client = Client::new(fixture.get_cluster(), Arc::new(platform), config);
+        (0..2).for_each(|_| _ = fixture.measure_login(&client));
+        let ranges = hooks.ranges.lock().clone();
+        assert!(ranges.len() >= 4 && ranges.iter().all(|it| *it == ranges[0]), "{ranges:?}");
+        u8::from_str_radix(&ranges[0], 16).unwrap()
+    };
+    // With one node per operator, every range has the same owners.
+    assert!(std::collections::BTreeSet::from_iter((0..20).map(log_in_twice)).len() > 4);
 }
 
 #[test]

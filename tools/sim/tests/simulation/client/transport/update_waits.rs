@@ -107,7 +107,7 @@ fn status_requests_of_a_waiting_write_change_their_carrier_after_the_first_reply
     });
     let (result, duration) = fixture.measure(registration);
     // The connections follow a third of the timeout after the status requests, so the write needs a second try.
-    assert!(result.is_ok() && duration < TIMEOUT, "{result:?}, {duration:?}");
+    assert!(result.is_ok() && duration < TIMEOUT / 3 + 9 * SECOND / 2, "{result:?}, {duration:?}");
 }
 
 /// With retired keys the download is unsealed, and otherwise sealed.
