@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::timers::REQUEST_TIMEOUT;
 
-/// One value for each [`Carrier`].
+/// One value for each [`crate::Carrier`].
 pub type PerCarrier<T> = [T; 3];
 
 /// How much the caller needs the outstanding replies.
@@ -33,7 +33,7 @@ pub struct Conditions {
     pub is_overloaded: bool,
     /// Whether a connection to an operator has brought anything but a shedding hint.
     pub has_connected: bool,
-    /// Whether a sealed datagram has arrived within [`DATAGRAM_PATH_LIFETIME`], or a shedding hint in
+    /// Whether a sealed datagram has arrived within 60 s, or a shedding hint in
     /// this phase. UDP then works for this client.
     pub has_datagram_path: bool,
     /// Whether a node has shed a datagram in this phase.

@@ -208,31 +208,34 @@ fn verifier_accepts_new_keys_after_an_update() {
 #[test]
 fn two_operators_cannot_substitute_a_third_operators_keys_or_cause_repeated_downloads() {
     for fixture in [Fixture::new(3), Fixture::without_pages(3)] {
-    let (cluster, victim) = (fixture.get_cluster(), get_name(3).operator);
-    let keys = fixture.scheduler.sample(EpochKeys::generate).build_public_keys(vec![9]);
-    let update = cluster.propose_operator_change(victim, OperatorChange::AddKeys(keys));
-    let sign = |operator| fixture.get_keys(get_name(operator).operator).sign(&cluster, &update);
-    let signatures = vec![sign(1), sign(2)];
-    let mut document = cluster.get_document().clone();
-    document.operator_updates[victim.to_offset()].push(SignedUpdate { update, signatures });
-    let forged_page = build_forged_page(&cluster, &document);
-    fixture.edit_replies(move |operator, reply| {
-        if operator <= 2 {
-            if let Ok(Response::ClusterUpdates(Some(page))) = &mut reply.result {
-                page.clone_from(&forged_page);
+        let (cluster, victim) = (fixture.get_cluster(), get_name(3).operator);
+        let keys = fixture.scheduler.sample(EpochKeys::generate).build_public_keys(vec![9]);
+        let update = cluster.propose_operator_change(victim, OperatorChange::AddKeys(keys));
+        let sign = |operator| fixture.get_keys(get_name(operator).operator).sign(&cluster, &update);
+        let signatures = vec![sign(1), sign(2)];
+        let mut document = cluster.get_document().clone();
+        document.operator_updates[victim.to_offset()].push(SignedUpdate { update, signatures });
+        let forged_page = build_forged_page(&cluster, &document);
+        fixture.edit_replies(move |operator, reply| {
+            if operator <= 2 {
+                if let Ok(Response::ClusterUpdates(Some(page))) = &mut reply.result {
+                    page.clone_from(&forged_page);
+                }
+                reply.cluster_digest.0 = [0xff; 32];
+                if let Ok(Response::Cluster(served)) = &mut reply.result {
+                    **served = document.clone();
+                }
             }
-            reply.cluster_digest.0 = [0xff; 32];
-            if let Ok(Response::Cluster(served)) = &mut reply.result {
-                **served = document.clone();
-            }
-        }
-    });
-    let change =
-        fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
-    fixture.block_on(change).unwrap();
-    (0..5).for_each(|_| drop(fixture.log_in(NEW_PASSWORD).0.unwrap()));
-    assert_eq!(fixture.list_receivers(is_download).len(), 2 + 2 * usize::from(fixture.refuses_pages));
-    assert_eq!(fixture.client.get_cluster().get_digest(), cluster.get_digest());
+        });
+        let change =
+            fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
+        fixture.block_on(change).unwrap();
+        (0..5).for_each(|_| drop(fixture.log_in(NEW_PASSWORD).0.unwrap()));
+        assert_eq!(
+            fixture.list_receivers(is_download).len(),
+            2 + 2 * usize::from(fixture.refuses_pages)
+        );
+        assert_eq!(fixture.client.get_cluster().get_digest(), cluster.get_digest());
     }
 }
 

@@ -108,27 +108,27 @@ fn outdated_client_uses_no_signature_under_a_key_that_its_owner_has_retired() {
 #[test]
 fn verifier_accepts_a_new_key_that_only_one_operator_shows_it() {
     for fixture in [Fixture::new(4), Fixture::without_pages(4)] {
-    let verifier_client = fixture.create_client();
-    let genesis = fixture.get_cluster();
-    fixture.rotate_keys();
-    fixture.edit_replies(move |operator, reply| {
-        if let (2.., Ok(Response::Cluster(document))) = (operator, &mut reply.result) {
-            (**document, reply.cluster_digest) =
-                (genesis.get_document().clone(), *genesis.get_digest());
-        }
-        if let (2.., Ok(Response::ClusterUpdates(Some(page)))) = (operator, &mut reply.result) {
-            (*page, reply.cluster_digest) =
-                (build_forged_page(&genesis, genesis.get_document()), *genesis.get_digest());
-        }
-        if let (2.., Ok(Response::Status { .. })) = (operator, &reply.result) {
-            reply.cluster_digest = *genesis.get_digest();
-        }
-    });
-    // With a challenge, no revocation check shows the verifier the other operators' digests.
-    let verifier = Verifier::new(verifier_client.clone(), VerifierConfig::default());
-    let request = verifier::log_in_for(&fixture, &verifier);
-    verifier::verify_request(&fixture, &verifier, &request).unwrap();
-    assert_eq!(verifier_client.get_cluster().get_revision(), 0);
+        let verifier_client = fixture.create_client();
+        let genesis = fixture.get_cluster();
+        fixture.rotate_keys();
+        fixture.edit_replies(move |operator, reply| {
+            if let (2.., Ok(Response::Cluster(document))) = (operator, &mut reply.result) {
+                (**document, reply.cluster_digest) =
+                    (genesis.get_document().clone(), *genesis.get_digest());
+            }
+            if let (2.., Ok(Response::ClusterUpdates(Some(page)))) = (operator, &mut reply.result) {
+                (*page, reply.cluster_digest) =
+                    (build_forged_page(&genesis, genesis.get_document()), *genesis.get_digest());
+            }
+            if let (2.., Ok(Response::Status { .. })) = (operator, &reply.result) {
+                reply.cluster_digest = *genesis.get_digest();
+            }
+        });
+        // With a challenge, no revocation check shows the verifier the other operators' digests.
+        let verifier = Verifier::new(verifier_client.clone(), VerifierConfig::default());
+        let request = verifier::log_in_for(&fixture, &verifier);
+        verifier::verify_request(&fixture, &verifier, &request).unwrap();
+        assert_eq!(verifier_client.get_cluster().get_revision(), 0);
     }
 }
 

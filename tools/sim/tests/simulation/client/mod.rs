@@ -210,7 +210,10 @@ fn build_forged_page(base: &Cluster, document: &ClusterDocument) -> UpdatesPage 
     let bytes = [&empty_page.bytes[..56], &encode(&updates)[1..], &[0; 8]].concat();
     let digest = compute_digest("splitpass/1/cluster-updates", &[&bytes]);
     let page = UpdatesPage { page_count: 1, digest, bytes };
-    assert_eq!(base.apply_updates(std::slice::from_ref(&page)).unwrap().operator_updates, document.operator_updates);
+    assert_eq!(
+        base.apply_updates(std::slice::from_ref(&page)).unwrap().operator_updates,
+        document.operator_updates
+    );
     page
 }
 

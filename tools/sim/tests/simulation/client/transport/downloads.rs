@@ -160,33 +160,33 @@ fn two_fast_operators_that_never_complete_their_downloads_stop_no_login() {
 #[test]
 fn update_cluster_downloads_nothing_if_the_document_is_current() {
     for fixture in [Fixture::new(11), Fixture::without_pages(11)] {
-    let client = fixture.create_routed_client(Udp::Open, None);
-    let download_count = limit_bandwidth(&fixture, TIME_SLICE);
-    fixture.block_on(client.update_cluster()).unwrap();
-    fixture.block_on(client.wait_until_idle());
-    assert_eq!(download_count.load(Ordering::Relaxed), 0);
-    assert_eq!(fixture.list_receivers(is_download), [0; 0]);
+        let client = fixture.create_routed_client(Udp::Open, None);
+        let download_count = limit_bandwidth(&fixture, TIME_SLICE);
+        fixture.block_on(client.update_cluster()).unwrap();
+        fixture.block_on(client.wait_until_idle());
+        assert_eq!(download_count.load(Ordering::Relaxed), 0);
+        assert_eq!(fixture.list_receivers(is_download), [0; 0]);
     }
 }
 
 #[test]
 fn update_cluster_uses_its_whole_timeout() {
     for fixture in [Fixture::new(1), Fixture::without_pages(1)] {
-    let client = fixture.create_client();
-    fixture.rotate_keys();
-    fixture.set_round_trips([1800; 5]);
-    assert_eq!(fixture.block_on(client.update_cluster()).unwrap().get_key_epochs(), [1; 5]);
+        let client = fixture.create_client();
+        fixture.rotate_keys();
+        fixture.set_round_trips([1800; 5]);
+        assert_eq!(fixture.block_on(client.update_cluster()).unwrap().get_key_epochs(), [1; 5]);
 
-    fixture.set_round_trips([20; 5]);
-    let (scheduler, end_time) =
-        (Arc::clone(&fixture.scheduler), fixture.scheduler.get_elapsed_time() + 4 * SECOND);
-    fixture.intercept_packets(move |network, transmission| {
-        match scheduler.get_elapsed_time() < end_time {
-            true => drop_packet(),
-            false => network.transmit_packet(transmission),
-        }
-    });
-    fixture.block_on(client.update_cluster()).unwrap();
+        fixture.set_round_trips([20; 5]);
+        let (scheduler, end_time) =
+            (Arc::clone(&fixture.scheduler), fixture.scheduler.get_elapsed_time() + 4 * SECOND);
+        fixture.intercept_packets(move |network, transmission| {
+            match scheduler.get_elapsed_time() < end_time {
+                true => drop_packet(),
+                false => network.transmit_packet(transmission),
+            }
+        });
+        fixture.block_on(client.update_cluster()).unwrap();
     }
 }
 

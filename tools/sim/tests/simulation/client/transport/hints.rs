@@ -285,31 +285,31 @@ fn unsealed_document_routes_but_only_three_sealed_replies_confirm_it() {
 #[test]
 fn unsealed_document_that_does_not_chain_changes_no_key() {
     for fixture in [Fixture::new(6), Fixture::without_pages(6)] {
-    let other = Simulation::new(7);
-    other.rotate_keys();
-    let mut document = other.get_cluster().get_document().clone();
-    document.genesis = fixture.get_cluster().get_document().genesis.clone();
-    let page = build_forged_page(&fixture.get_cluster(), &document);
-    let capture = fixture.intercept_packets(move |network, transmission| {
-        match (&transmission.packet.body, transmission.carrier) {
-            (&RequestBody::GetClusterUpdates(id, _), _) => {
-                let body = ReplyBody::ClusterUpdates(Some(page.clone()));
-                ready(Ok(Some(ReplyPacket { id, body }))).boxed()
+        let other = Simulation::new(7);
+        other.rotate_keys();
+        let mut document = other.get_cluster().get_document().clone();
+        document.genesis = fixture.get_cluster().get_document().genesis.clone();
+        let page = build_forged_page(&fixture.get_cluster(), &document);
+        let capture = fixture.intercept_packets(move |network, transmission| {
+            match (&transmission.packet.body, transmission.carrier) {
+                (&RequestBody::GetClusterUpdates(id, _), _) => {
+                    let body = ReplyBody::ClusterUpdates(Some(page.clone()));
+                    ready(Ok(Some(ReplyPacket { id, body }))).boxed()
+                }
+                (&RequestBody::GetCluster(id), _) => {
+                    ready(Ok(Some(ReplyPacket { id, body: ReplyBody::Cluster(encode(&document)) })))
+                        .boxed()
+                }
+                (_, Carrier::Datagram) => answer_with_hint(&transmission, Hint::UnknownKey),
+                _ => network.transmit_packet(transmission),
             }
-            (&RequestBody::GetCluster(id), _) => {
-                ready(Ok(Some(ReplyPacket { id, body: ReplyBody::Cluster(encode(&document)) })))
-                    .boxed()
-            }
-            (_, Carrier::Datagram) => answer_with_hint(&transmission, Hint::UnknownKey),
-            _ => network.transmit_packet(transmission),
-        }
-    });
-    fixture.measure_login(&fixture.client);
-    let key_epochs = capture.list_transmissions().into_iter().map(|it| match it.packet.body {
-        RequestBody::Sealed(sealed) => Some(sealed.key_epoch),
-        _ => None,
-    });
-    assert_eq!(key_epochs.unique().collect_vec(), [Some(0), None]);
+        });
+        fixture.measure_login(&fixture.client);
+        let key_epochs = capture.list_transmissions().into_iter().map(|it| match it.packet.body {
+            RequestBody::Sealed(sealed) => Some(sealed.key_epoch),
+            _ => None,
+        });
+        assert_eq!(key_epochs.unique().collect_vec(), [Some(0), None]);
     }
 }
 

@@ -99,7 +99,9 @@ fn two_fast_operators_that_withhold_or_falsify_their_pages_stop_no_login() {
                 delay_if(operator <= 2 && is_download(request) && is_withheld, NEVER)
             },
             move |operator, reply| {
-                if let (..=2, Ok(Response::ClusterUpdates(Some(page)))) = (operator, &mut reply.result) {
+                if let (..=2, Ok(Response::ClusterUpdates(Some(page)))) =
+                    (operator, &mut reply.result)
+                {
                     (page.page_count, page.digest.0) = (page_count.unwrap(), [0; 32]);
                 }
             },

@@ -111,7 +111,8 @@ fn each_client_replaces_the_placeholder_in_the_url_by_one_digit() {
     let relay = Some(fixture.network.add_relay(RelayBehavior::Honest) + "/range-{range}");
     let log_in_twice = |_| {
         let hooks = PostCounter::default();
-        let platform = HookedPlatform { inner: fixture.create_client_driver(), hooks: hooks.clone() };
+        let platform =
+            HookedPlatform { inner: fixture.create_client_driver(), hooks: hooks.clone() };
         let config = ClientConfig { relay: relay.clone(), ..Default::default() };
         let client = Client::new(fixture.get_cluster(), Arc::new(platform), config);
         (0..2).for_each(|_| _ = fixture.measure_login(&client));
