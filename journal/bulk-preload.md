@@ -17,3 +17,35 @@ These were only reasoned about:
 - **Resuming** asks the nodes which accounts they hold. A progress file would be lost with its machine, and counts per
   partition are wrong once another seed or a run's own accounts share the cluster. Dealing is deterministic, so a
   record that only some operators got is sent again byte for byte and is not a conflict.
+
+## From 14 minutes to three
+
+Across a wide-area network the preload mostly waited. Reading the code showed four causes:
+
+- A stream waited in turn for a listing, for its dealing and for the slowest of five replies. It now lists once per 32,768 accounts, and has
+  three offers in progress.
+- All streams of a generator shared one TCP connection per node. Each now has its own.
+- It called every node as operator 1, and a node gives another operator half of its threads. It now uses each operator's own identity.
+- A node with waiting logins paused for 20 ms after every 8 records. For a rebuild's eight partitions that is 3,200 a second, near the 3,900
+  that were measured. A chunk now has 32.
+
+The node also looked each account up twice, cached signatures that no message repeats, and woke the audit log's thread for each line. On
+four busy cores, in one run each, its CPU time per account fell from 153 us to 86: adoption from 112 to 60, the audit log from 13 to 3, and
+the log from 5 to 3. The changes were not timed one by one.
+
+Five nodes of four cores and a generator with twelve, on loopback, with a million accounts, in three alternating runs:
+
+| | 0.4.1 | Now |
+|---|---|---|
+| Preload, s | 106, 118, 121 | 50, 49, 53, with the generator saturated |
+| A node's CPU time per account, us | 190, 200, 207 | 116, 110, 111 |
+| The generator's | 579, 609, 605 | 588, 585, 625 |
+| Rebuild of an idle node, s | 38, 39, 50 | 22, 22, 25 |
+| Rebuild beside 5,000 logins/s, s | 48, 50, 82 | 30, 32, 34 |
+| Those logins' p99 over 40 s, ms | 41, 67, infinite | 44, 23, 53 |
+
+On separate machines with 24 vCPUs per operator, 40 million accounts took 198 s, in one run. The target was 180.
+
+No rebuild was timed across a wide-area network. On loopback it takes 72 us of CPU time per account, of which the three signatures, the
+share and the digests are about half. So 40,000 accounts a second need three of a node's four cores, before its logins and its network.
+Dealing is unchanged: batches across accounts would fill the SIMD lanes, but need a second dealer.
