@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use integer_encoding::{VarInt, VarIntWriter};
+use itertools::Itertools;
 use splitpass_protocol::store::split_attempts_header;
 use tempfile::NamedTempFile;
 use twox_hash::XxHash3_64;
@@ -128,11 +129,26 @@ impl Run {
         &'a self,
         first_key: &'a [u8],
     ) -> impl Iterator<Item = Result<OwnedChange>> {
-        let prefix = get_key_prefix(first_key);
-        let index = self.footer.blocks.partition_point(|block| block.first_key_prefix < prefix);
-        let next_block_index = index.saturating_sub(1);
-        let mut cursor = Cursor { run: self, next_block_index, block: Vec::new(), offset: 0 };
-        std::iter::from_fn(move || cursor.read_row(first_key).transpose())
+        let cursor = self.find_block(first_key).map(|next_block_index| {
+            let mut cursor = Cursor { run: self, next_block_index, block: Vec::new(), offset: 0 };
+            std::iter::from_fn(move || cursor.read_row(first_key).transpose())
+        });
+        std::iter::once(cursor).flatten_ok().map(Result::flatten)
+    }
+
+    /// Returns the index of the last block that begins at or before `key`, or 0.
+    fn find_block(&self, key: &[u8]) -> Result<usize> {
+        let (blocks, prefix) = (&self.footer.blocks, get_key_prefix(key));
+        let mut start = blocks.partition_point(|block| block.first_key_prefix < prefix);
+        let mut end = blocks.partition_point(|block| block.first_key_prefix <= prefix);
+        // Clients choose the keys, so any number of blocks may have this prefix.
+        while start < end {
+            let middle = start.midpoint(end);
+            let block = self.read_block(middle)?;
+            let (first_key, _) = parse_row(&mut &block[..]).ok_or_else(|| self.id.build_error())?;
+            (start, end) = if first_key <= key { (middle + 1, end) } else { (start, middle) };
+        }
+        Ok(start.saturating_sub(1))
     }
 
     fn read_block(&self, index: usize) -> Result<Vec<u8>> {

@@ -217,3 +217,27 @@ fn salvage_of_the_database_keeps_the_runs() {
     assert!(fixture.open_expecting(Intact).get(Table::Records, b"record").is_err());
     assert_eq!(count_rows(&fixture.open_expecting(Suspect)), FLOOD_ROW_COUNT);
 }
+
+/// A client chooses all bytes of an account's identifier. The corrupt block shows what a lookup reads.
+#[test]
+fn lookup_among_keys_with_one_prefix_does_not_read_the_run_from_its_start() {
+    let fixture = build_fixture();
+    let store = fixture.open_expecting(Intact);
+    let build_key = |index: usize| [&[7; 24][..], &index.to_be_bytes()].concat();
+    let (row_count, mut batch) = (8 * FLOOD_ROW_COUNT, WriteBatch::default());
+    for index in 0..row_count {
+        let value = Some(build_value(1, index));
+        batch.0.push(Mutation { table: TABLE, key: build_key(index), value });
+    }
+    store.write(batch).unwrap();
+    run_checkpoint(&store, CheckpointMode::Exact).unwrap();
+    let path = &list_run_paths(&fixture.options.directory)[0];
+    let mut bytes = fs::read(path).unwrap();
+    bytes[10_000] ^= 1;
+    fs::write(path, bytes).unwrap();
+    for index in row_count / 4..row_count {
+        assert_eq!(store.get(TABLE, &build_key(index)), Ok(Some(build_value(1, index))));
+    }
+    let rows = store.scan(TABLE, &build_key(row_count / 2), &[0xff], usize::MAX).unwrap();
+    assert_eq!(rows.len(), row_count / 2);
+}
