@@ -48,6 +48,8 @@ never caught up, and gave its ranges a p99 of 7 to 10 s. The other regions had 2
 
 ## What remains
 
+On a link that uses HTTPS, a write's first half is a request without a reply. The node ends it with an error after a delay, and the relay counts it as `unreachable`. The write is not affected.
+
 TCP is now most of the packets: 16 segments on loopback, and about 25 per connection between machines, where most bodies take two segments and delayed acknowledgements expire.
 
 | Not built | Why not |

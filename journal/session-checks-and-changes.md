@@ -4,6 +4,18 @@
 
 A check cost a node 77 us against a target of 25, and a change 2,350 against 1,200. The plan was to send a verifier's checks of one millisecond in one packet, and to batch the peers' frames and signature checks.
 
+## Result
+
+**Both targets are missed.** One node had a core of a 32-core AMD EPYC with IFMA, and the other four shared three with the generator. Other jobs raised the load average from 2 to 49 during the runs. The
+figures are that node's CPU time beyond a run with only the logins, with 20,000 accounts, in three alternating runs of 6 s.
+
+| Work, us | 0.4.1 | With this round's node and client, up to the write in two datagrams |
+|---|---|---|
+| A check, at 5,000/s beside 100 logins/s | 58, 55, 55 | 41, 43, 38 |
+| A change, at 100/s beside 10 logins/s | 3,270, 3,250, 3,260 | 2,650, 1,820, 2,270 |
+
+The changes' rate is too low to share syncs and wake-ups, so both columns overstate their cost at the peak. Each row has the gains of the batch pipeline and the store too, which were not timed apart.
+
 ## Session checks
 
 A token has about 410 bytes, and the node needs all of them to verify its signatures. So two fit a datagram, and with six nodes per operator 5,000 checks a second give each node less than one per millisecond.
