@@ -26,6 +26,16 @@ The Rust server passed its first whole run except for these, which all were the 
 
 The new tests found one fault in the Node.js server: of eight simultaneous requests with one client assertion, two were accepted. The Rust server accepts one.
 
+## Duration
+
+In CI on 32 cores, beside other suites, 485 tests took 136 s in one run. Three things changed together, and were not timed apart there:
+
+- 12 files run at once instead of two. Each already had its own cluster on reserved ports.
+- The network cuts are three files, and the journeys two. One process drove all of their browsers, and was the longest path: 379 s on four cores, with the Node.js server.
+- A command of the Rust program starts in milliseconds. On four busy cores, the tests of `import-users` took 110 s, and their whole file now takes 15 to 25.
+
+The deletion tests no longer wait 20 s for the cleanup. The tests of the server's own timeouts still wait for them, in parallel with the others.
+
 ## Limits
 
 The cases from the OpenID Foundation's plans are rewritten, and are no certification. The Basic OP plan sends a request with neither PKCE nor a nonce, which the service refuses on purpose.
