@@ -43,3 +43,27 @@ fn overload_of_five_nodes_on_one_core_leaves_most_of_the_capacity_to_logins() {
     let fraction = report.get_interval(12..24).success_count as f64 / (12.0 * 0.939 * capacity);
     assert!(fraction >= 0.85, "the goodput is {fraction} of the capacity");
 }
+
+/// The nodes and the network have the costs that a real run of this scenario showed.
+#[test]
+fn range_without_a_quorum_recovers_within_three_seconds_of_the_relief() {
+    let network = NetworkCosts { packet: 29.0, core_count: 2.2 };
+    let cluster = BusyCluster {
+        node_count: 6,
+        login_rate: 30_000.0,
+        speed: 2.5,
+        network,
+        period_s: 0..19,
+        ..HALF_PEAK
+    };
+    let scenario = cluster.build_range([0.2; 5]).with_fault(0, 0..40, 0.0);
+    let report = run_load(&scenario.with_starvation(1, 1..13).with_starvation(2, 1..13), 1);
+    let compute_p99 =
+        |period_s| Interval::compute_quantile(&report.get_interval(period_s).latencies, 0.99);
+    assert!(compute_p99(4..9) > 1000.0);
+    assert!(
+        compute_p99(16..19) <= 300.0,
+        "service is not normal 3 s after the relief: {}",
+        compute_p99(16..19)
+    );
+}
