@@ -34,7 +34,9 @@ pub struct Legacy {
     pub decoy_fraction: Option<f64>,
     key: MigrationKey,
     reader: LegacyAccounts,
-    /// Has its own connection to the table, because an erasure can wait for seconds.
+    /// Has its own connection to the table, which a thread of low priority can hold for long.
+    checker: LegacyAccounts,
+    /// Has its own connection too, because an erasure can wait for seconds.
     writer: LegacyAccounts,
     /// Its threads for blocking work compute the hashes. Only `drop` empties it.
     hash_runtime: Option<Runtime>,
@@ -58,7 +60,7 @@ impl Legacy {
             LegacyAccounts::open(&cluster.client, key.clone(), &config.table)
                 .with_context(|| format!("cannot open {}", config.table.display()))
         };
-        let reader = open_table()?;
+        let (reader, checker) = (open_table()?, open_table()?);
         let writer = open_table()?.with_registrar_key(cluster.registrar_key.clone());
         lower_decoy_fraction(database, config.decoy_fraction).await?;
         // With a random start, frequent restarts leave out no account.
@@ -79,6 +81,7 @@ impl Legacy {
             decoy_fraction: config.decoy_fraction,
             key,
             reader,
+            checker,
             writer,
             hash_runtime: Some(hash_runtime),
             check_permits: Arc::new(Semaphore::new(CHECKS_PER_THREAD * thread_count)),
@@ -99,11 +102,11 @@ impl Legacy {
     ) -> Result<DeletionKey, ApiError> {
         let permit = Arc::clone(&self.check_permits).acquire_owned();
         let permit = tokio::time::timeout(QUEUE_TIMEOUT, permit).await;
-        let (permit, reader) = (permit.map_err(|_| ErrorCode::Unavailable)?, self.reader.clone());
+        let (permit, checker) = (permit.map_err(|_| ErrorCode::Unavailable)?, self.checker.clone());
         let runtime = self.hash_runtime.as_ref().expect("only `drop` empties it");
         let check = runtime.spawn(async move {
             let _permit = permit;
-            reader.check_password(&id, password.as_bytes()).await
+            checker.check_password(&id, password.as_bytes()).await
         });
         check.await.map_err(anyhow::Error::from)?.map_err(convert_error)
     }
@@ -155,10 +158,10 @@ impl Drop for Legacy {
     }
 }
 
-/// Only Linux has a niceness for each thread.
+/// Only Linux has a niceness for each thread. A thread inherits it, so an increment would add up.
 fn lower_thread_priority() {
     if cfg!(target_os = "linux") {
-        let _ = rustix::process::nice(HASH_NICENESS);
+        let _ = rustix::process::setpriority_process(None, HASH_NICENESS);
     }
 }
 
@@ -167,5 +170,21 @@ fn convert_error(error: Error) -> ApiError {
         Error::Client(error) => convert_code(error.classify()).into(),
         Error::PasswordTooLong => ErrorCode::InvalidRequest.into(),
         error => ApiError { cause: Some(error.into()), ..ErrorCode::Unavailable.into() },
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn inherited_niceness_does_not_add_up() {
+        let get_niceness = || rustix::process::getpriority_process(None).unwrap();
+        let run_twice = move || {
+            (0..2).for_each(|_| lower_thread_priority());
+            get_niceness()
+        };
+        let niceness = std::thread::spawn(run_twice).join().unwrap();
+        assert!((HASH_NICENESS..=get_niceness().max(HASH_NICENESS)).contains(&niceness));
     }
 }
