@@ -43,7 +43,7 @@ The final code, after 6 s of warm-up, beside the prototype's schema and three qu
 | Default | 0.263, 0.254, 0.254 | 0.67, 0.64, 0.80 | 1.8 KB |
 | `prepare=true` | 0.205, 0.201, 0.233 | 0.48, 0.58, 0.70 | 1.8 KB |
 
-At 50 logins a second nothing is shared, and one costs 5 to 8 ms here, background work included.
+These figures omit a session's end. Its expiry costs 0.05 ms more, and the deletion of its grant was not measured. At 50 logins a second nothing is shared, and one costs 5 to 8 ms here, background work included.
 
 **What stands in the way.** At 6,000 a second, a third of the profile is B-tree descents and buffer lookups, and the parser is 2%. A login probes `accounts` four times and inserts into six indexes,
 two of them at random. Released databases have text ids of up to 255 bytes where the prototype has integers. The code's redemption could be one statement within the lease.

@@ -22,7 +22,7 @@ The token contains the nonce, so a session's lease needs no column. A code that 
 **Cost.** Whoever has a cookie key can compute the proof for a token that an operator has seen, and finish that login first. Before, that took a read of the database.
 The same file has the signing keys.
 
-**Single use.** The session's key is the challenge's time and a hash of its nonce. An ended session keeps a tombstone with only that key for ten minutes. Any other use of a
+**Single use.** The session's key is the challenge's time and a hash of its nonce. An ended session keeps a tombstone with that key for ten minutes. Any other use of a
 proof first inserts such a tombstone. If a clock jumps ahead by over ten minutes and returns within five, a proof that was intercepted can be used again.
 
 ## The account: a login takes no lock
@@ -50,10 +50,12 @@ and a MAC, because applications know the `sid` and must not be able to end the s
 ## A login that began before a logout
 
 Ordering by commits alone lets a login with a slow Argon2id run land after a logout and survive it. The challenge has a time, so the service now refuses a login whose challenge is older
-than the browser's tombstone or the account's `logout_time`. A new password does not set that time: the operators refuse the old password, and two browsers may log in with the new one at once.
+than the browser's last logout or the account's `logout_time`. A new password does not set that time: the operators refuse the old password, and two browsers may log in with the new one at once.
 
 A time that is over 2 s ahead is ignored, so an instance with a wrong clock locks nobody out. With clocks a second apart, a login within that second after a logout can be refused.
-If a later login replaces the browser's tombstone, an earlier one that is still in progress is accepted again.
+
+The first version kept the browser's time in its tombstone, and I accepted that a later login replaced it. A model's review pointed out that an earlier login then outlived the logout. The time is now
+an item, and every tombstone keeps its browser, whose logins therefore take the path that reads it.
 
 ## The event
 
@@ -62,7 +64,7 @@ free: in a steady state each login causes one expiry, which cost PostgreSQL 0.04
 
 ## Left on the slow path
 
-A repeated login in a browser that has a session, a login within ten minutes of its browser's logout, and every login in a partition that has had an accepted loss of data.
+A repeated login in a browser that has a session, a login within ten minutes of the end of its browser's session, and every login in a partition that has had an accepted loss of data.
 That path takes two commits and about ten statements.
 
 ## Tests

@@ -1,6 +1,6 @@
 //! The start of a browser's session, and its logout.
 //!
-//! A browser has at most one row in `sessions`: its session, or the tombstone of a recent logout.
+//! A browser has at most one row in `sessions`: its session, or a tombstone after that has ended.
 //! The index on `browser_id` therefore orders a plain login, which takes no lock, with all others.
 
 use std::time::Duration;
@@ -16,7 +16,7 @@ use super::sessions::{
 };
 use super::store::{AccountStore, AccountTransaction};
 use crate::config::Config;
-use crate::database::{BatchQuery, Database, DatabaseError, Row, params};
+use crate::database::{BatchQuery, Database, DatabaseError, Row, Store, params};
 use crate::error::{ApiError, ErrorCode};
 use crate::http::{Browser, Cookie};
 use crate::secrets::{create_secret, hash_secret};
@@ -207,12 +207,12 @@ pub async fn start_session(
     (account, login): (&Account, &VerifiedLogin),
 ) -> Result<Option<NewSession>, ApiError> {
     let draft = Draft::new(config, browser, login);
+    let logout_time =
+        Store::new(transaction, "logout").get(&hash_secret(&draft.browser_secret)).await?;
+    check_logout_time(login, logout_time.unwrap_or(0))?;
     let (mut renewed_id, mut ended_ids) = (None, Vec::new());
     for row in lock_browser_rows(transaction, browser).await? {
         let (id, account_id): (String, Option<String>) = (row.get("id")?, row.get("account_id")?);
-        if account_id.is_none() {
-            check_logout_time(login, row.get("login_time")?)?;
-        }
         let is_renewable = account_id.as_ref() == Some(&account.id)
             && row.get::<i64>("epoch")? == account.session_epoch
             && row.get::<i64>("expiry_time")? > draft.login_time;
@@ -222,7 +222,7 @@ pub async fn start_session(
             ended_ids.push(id)
         }
     }
-    end_sessions(transaction, ended_ids).await?;
+    vacate_browser(transaction, ended_ids).await?;
     if renewed_id.is_some() {
         store_login_events(transaction, renewed_id.as_slice()).await?;
     }
@@ -266,15 +266,16 @@ pub async fn log_out(
                 transaction.add_event(Some(&account_id), EventType::Logout);
             }
         }
-        end_sessions(transaction, ids).await?;
+        vacate_browser(transaction, ids).await?;
         let (Some(browser_id), time) = (browser.get_id(), get_time_ms()) else { return Ok(()) };
         // It waits for a concurrent plain login of the browser, and then inserts nothing.
         let sql = "INSERT INTO sessions (id, browser_id, login_time, expiry_time)
-            VALUES ($1, $2, $3, $4) ON CONFLICT DO NOTHING";
+            VALUES ($1, $2, 0, $3) ON CONFLICT DO NOTHING";
         let id = build_session_id(time, &create_secret());
-        let parameters = params![id, browser_id, time, time + TOMBSTONE_LIFETIME_MS];
+        let parameters = params![id, &browser_id, time + TOMBSTONE_LIFETIME_MS];
         if transaction.execute(sql, parameters).await? == 1 {
-            return Ok(());
+            let logouts = Store::new(transaction, "logout");
+            return logouts.set(&browser_id, &time, TOMBSTONE_LIFETIME_MS, None).await;
         }
     }
 }
@@ -284,11 +285,24 @@ pub(super) fn build_session_id(time: i64, unique_text: &str) -> String {
     format!("{time:011x}{}", &hash_secret(unique_text)[..22])
 }
 
+/// Ends the browser's locked rows, so that it can get another.
+async fn vacate_browser(
+    transaction: &AccountTransaction<'_>,
+    ids: Vec<String>,
+) -> Result<(), DatabaseError> {
+    if !ids.is_empty() {
+        end_sessions(transaction, ids.clone()).await?;
+        let sql = "UPDATE sessions SET browser_id = NULL WHERE id = ANY($1)";
+        transaction.execute(sql, params![ids]).await?;
+    }
+    Ok(())
+}
+
 async fn lock_browser_rows(
     transaction: &AccountTransaction<'_>,
     browser: &Browser,
 ) -> Result<Vec<Row>, DatabaseError> {
-    let sql = "SELECT id, account_id, epoch, login_time, expiry_time FROM sessions
+    let sql = "SELECT id, account_id, epoch, expiry_time FROM sessions
         WHERE (id = $1 AND account_id IS NOT NULL) OR browser_id = $2 ORDER BY id FOR UPDATE";
     let id = SessionCookie::parse(transaction.store, browser).map(|cookie| cookie.session_id);
     transaction.query(sql, params![id, browser.get_id()]).await

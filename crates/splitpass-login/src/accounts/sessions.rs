@@ -224,7 +224,8 @@ pub(super) async fn end_account_sessions(
     end_sessions(transaction, list_ids(&rows)?).await
 }
 
-/// Ends locked sessions. Each row keeps only its key, and so its challenge stays used.
+/// Ends locked sessions. Each row keeps its key, so that its challenge stays used, and its browser,
+/// whose logins then look for an earlier logout.
 pub(super) async fn end_sessions(
     transaction: &Transaction,
     ids: Vec<String>,
@@ -232,8 +233,8 @@ pub(super) async fn end_sessions(
     if !ids.is_empty() {
         release_sessions(transaction, &ids).await?;
         let sql = "UPDATE sessions SET login_time = 0, expiry_time = $2, epoch = NULL,
-                is_event_pending = 0, account_id = NULL, browser_id = NULL, secret_hash = NULL,
-                source = NULL, token = NULL
+                is_event_pending = 0, account_id = NULL, secret_hash = NULL, source = NULL,
+                token = NULL
             WHERE id = ANY($1)";
         transaction.execute(sql, params![ids, get_time_ms() + TOMBSTONE_LIFETIME_MS]).await?;
     }

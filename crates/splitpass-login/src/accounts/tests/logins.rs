@@ -14,6 +14,7 @@ test_both_databases!(
     challenge_is_accepted_once,
     overlapping_logins_of_a_browser_share_one_session,
     login_that_began_before_a_logout_is_refused,
+    later_login_does_not_hide_a_logout_from_an_earlier_one,
     application_cannot_end_a_session_with_its_sid,
 );
 
@@ -84,6 +85,23 @@ async fn login_that_began_before_a_logout_is_refused(fixture: &Fixture) {
     let sql = "UPDATE accounts SET logout_time = logout_time + 3600000";
     fixture.service.database.execute(sql, Vec::new()).await.unwrap();
     fixture.log_in(&mut create_browser(), &account).await;
+}
+
+async fn later_login_does_not_hide_a_logout_from_an_earlier_one(fixture: &Fixture) {
+    let (first, second) = (fixture.create_account().await, fixture.create_account().await);
+    for is_second_ended in [false, true] {
+        let (proof, mut browser) = (fixture.prove_password(&first).await, create_browser());
+        fixture.log_out(&mut browser, false).await;
+        fixture.log_in(&mut browser, &second).await;
+        if is_second_ended {
+            let mut other_browser = create_browser();
+            fixture.log_in(&mut other_browser, &second).await;
+            fixture.log_out(&mut other_browser, true).await;
+        }
+        let reply = post(&fixture.service, &mut browser, "login", &proof).await;
+        assert_eq!(reply["code"], "login_required");
+        assert_eq!(fixture.find_session(&browser).await.is_none(), is_second_ended);
+    }
 }
 
 async fn application_cannot_end_a_session_with_its_sid(fixture: &Fixture) {

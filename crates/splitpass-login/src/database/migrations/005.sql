@@ -4,9 +4,8 @@
 ALTER TABLE accounts ADD COLUMN logout_time bigint NOT NULL DEFAULT 0;
 
 -- A login inserts one row. When its session ends, the row loses `account_id` and all else about the
--- user, and stays until its challenge has expired. After a logout, such a row keeps `browser_id`.
+-- user, and stays until its challenge has expired. It may keep `browser_id`.
 CREATE TABLE new_sessions (
-    -- Without `account_id`, the time of the browser's logout.
     login_time bigint NOT NULL,
     expiry_time bigint NOT NULL,
     -- The account's `session_epoch` at the login.
