@@ -76,6 +76,7 @@ Each of these rules was removed once, and its test in `crates/splitpass-login/sr
 | The second pass | `login_beside_the_end_of_all_sessions_ends_too_and_its_application_is_notified` |
 | The logout's repetition | `logout_ends_a_login_of_its_browser_that_is_about_to_commit` |
 | The comparison with a logout's time | `login_that_began_before_a_logout_is_refused` |
+| The logout's time beyond its tombstone | `later_login_does_not_hide_a_logout_from_an_earlier_one` |
 | The tombstone's refusal | `challenge_is_accepted_once` |
 | The end of the lease | `login_and_session_of_a_password_end_with_the_acknowledgement_of_its_change` |
 | The lock on an account's events | `report_beside_a_deletion_leaves_no_event` |
