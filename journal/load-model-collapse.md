@@ -53,6 +53,23 @@ With a constant 45 us, a starved range of the model never recovered, where the r
 So sharing a core explains about half of the gap. A node sheds whatever has waited 60 ms, and nodes that run at different times see different windows of the arrivals, so they choose different
 logins. I did not find the rest. The real generators' lag, and the node's other threads, which took 29% of its time, are not in the model.
 
+## Today's code
+
+`tools/sim/tests/simulation/load/busy_cluster.rs` keeps three scenarios: a paused and a starved node beside a quorum, a range without a quorum, and the overload on a shared core.
+They were not run on `a1e78021`. The range recovers within 3 s at the 29 us per packet that a real run showed, and not at 45 or 65, where its retries keep the network full.
+A real run of earlier code needed 11 s, so the test does not show that real machines meet that target.
+
+These are single runs of `scripts/measure-overload --node-percent 50` at `b5fa82c9`, with five nodes on one core and three cores of generators, on a machine whose other load varied.
+
+| Scenario | Result | With the nodes and clients of 0.4.1 |
+|---|---|---|
+| Three times a capacity of 337/s | 74%, and all returning devices. Latency was normal after 11 s. The generators lagged by 0.8 s. | 14 and 27%, and not normal after 12 s |
+| The same rate through a relay | 680 logins/s. Its own capacity was not measured, so this is no percentage. Latency was normal after 8 s. | |
+| Three operators paused for 30 s | The waiting logins were served within 4.6 s, and latency was normal after 4 s. | Some failed, and latency was not normal after 12 s |
+| One account at twice its 19 logins/s | 100% of that rate | None |
+
+So the model's 87% is still too high. Ten times the capacity needs more cores for the generators: with three they lagged by 35 s.
+
 ## Wrong guesses
 
 - I thought that the receiver's preemption of the worker mattered, because requests then age during a pass. Modelling it raised the goodput from 79 to 82%, and a run at ten times the capacity no longer ended. It was removed.
