@@ -46,6 +46,17 @@ the first step applies across the internet.
 **A slow relay's excess goes to the next.** At full size, 16 relays of 4 vCPUs with fixed ranges served 99.69% of the peak. A login took 610 us in the relay and 718 in its network. One relay lost 1.27 cores to steal,
 never caught up, and gave its ranges a p99 of 7 to 10 s. The other regions had 283 to 295 ms. So ranges need a balancer with bounded loads, and the generator's now passes a relay that has 1.25 times the mean of the requests in progress.
 
+## An overload behind a relay
+
+`scripts/measure-overload --transport relay --node-percent 25`, once, with five nodes on one core of a busy machine, the relay on another and the generators on two. The search found a capacity of 200 logins/s.
+
+| Load | Goodput | Returning devices | Latency 12 s after the overload | Connections per operation |
+|---|---|---|---|---|
+| Three times | 119%, so the search understated the capacity | All logged in | Not normal; the target is 3 s | 2.8 |
+| Ten times | 18% | 72% | Not normal | 2.3 |
+
+In the second run the generators lagged by 6 s, so it shows neither a pass nor the system's limit. The cause of the extra connections and of the slow recovery was not isolated. An overload of the relay itself was not measured again.
+
 ## What remains
 
 On a link that uses HTTPS, a write's first half is a request without a reply. The node ends it with an error after a delay, and the relay counts it as `unreachable`. The write is not affected.
