@@ -103,7 +103,7 @@ impl State {
             confirmed: ExpiringMap::new(scale.scale_capacity(MAX_CONFIRMED_COUNT)),
             signatures: ExpiringMap::new(scale.scale_capacity(MAX_SIGNATURE_COUNT)),
             retention: retention::Retention::new(scale),
-            checks: peer_check::Schedule::default(),
+            checks: peer_check::Schedule::new(scale),
             refresh_limiter: refresh::RefreshLimiter::default(),
             counters: statistics::Counters::default(),
         })

@@ -17,14 +17,14 @@ use super::attempts::{AttemptLog, Entry, EntryKey, Limits};
 use super::evaluations::CredentialId;
 use super::{PeerRequest, PeerResponse, confirmation, password_proof};
 use crate::pacer::{Pacer, QUORUM_COST, ROW_COST, TABLE_COST};
-use crate::{Node, PeerError};
+use crate::{Node, PeerError, TableScale};
 
 /// The most attempts in one request.
 pub(super) const MAX_CHECKS_PER_REQUEST: usize = 1024;
 /// The most requests to one peer node that a round has in progress.
 const MAX_BATCH_COUNT: usize = 8;
 /// The most scheduled checks, at about 150 bytes each. The one that is due last is dropped.
-pub(super) const MAX_SCHEDULED_COUNT: usize = 1 << 17;
+const MAX_SCHEDULED_COUNT: usize = 1 << 17;
 /// The time from an answer to the first check of its unfinished handshake.
 const FIRST_DELAY: Duration = Duration::from_secs(1);
 /// The longest delay after peers did not know an attempt. They remember one for twice as long.
@@ -38,8 +38,10 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const CHECK_COST: usize = 4 * TABLE_COST;
 
 /// The scheduled checks, by due time and attempt.
-#[derive(Default)]
-pub(super) struct Schedule(Mutex<BTreeMap<(Duration, AttemptId, u64), Check>>);
+pub(super) struct Schedule {
+    checks: Mutex<BTreeMap<(Duration, AttemptId, u64), Check>>,
+    capacity: usize,
+}
 
 #[derive(Clone, Copy)]
 struct Check {
@@ -62,20 +64,28 @@ struct PeerQuery {
 }
 
 impl Schedule {
+    pub(super) fn new(scale: TableScale) -> Self {
+        Self { checks: Mutex::default(), capacity: scale.scale_capacity(MAX_SCHEDULED_COUNT) }
+    }
+
+    pub(super) fn is_half_full(&self) -> bool {
+        self.count_checks() > self.capacity / 2
+    }
+
     pub(super) fn count_checks(&self) -> usize {
-        self.0.lock().len()
+        self.checks.lock().len()
     }
 
     fn insert(&self, due_time: Duration, check: Check) {
-        let mut checks = self.0.lock();
+        let mut checks = self.checks.lock();
         checks.insert((due_time, check.confirmation.attempt, check.confirmation.version), check);
-        if checks.len() > MAX_SCHEDULED_COUNT {
+        if checks.len() > self.capacity {
             checks.pop_last();
         }
     }
 
     fn take_due(&self, now: Duration) -> Vec<Check> {
-        let mut checks = self.0.lock();
+        let mut checks = self.checks.lock();
         let take_first = || {
             checks.first_entry().filter(|first| first.key().0 <= now).map(|first| first.remove())
         };

@@ -8,7 +8,7 @@ use splitpass_protocol::AccountId;
 use splitpass_protocol::store::StoreError;
 
 use super::attempts::{AttemptLog, EntryKey, Limits};
-use super::peer_check::{self, MAX_SCHEDULED_COUNT};
+use super::peer_check;
 use super::{retention, transfer};
 use crate::Node;
 use crate::pacer::{Pacer, ROW_COST};
@@ -69,7 +69,7 @@ async fn run_pass(node: &Node, is_first_pass: bool) -> Result<(), StoreError> {
         }
         let is_urgent = is_first_pass || expired_count > PAGE_LENGTH / 4;
         node.environment.sleep(if is_urgent { SHORT_DELAY } else { LONG_DELAY }).await;
-        while is_first_pass && node.login.checks.count_checks() > MAX_SCHEDULED_COUNT / 2 {
+        while is_first_pass && node.login.checks.is_half_full() {
             node.environment.sleep(LONG_DELAY).await;
         }
     }
