@@ -1,16 +1,28 @@
 //! One node of one operator, with no sockets, disk, clock or global random number generator.
 //!
-//! [`Node`] connects the modules. Each of them uses only those in the rows below its own:
+//! [`Node`] connects the modules. Each of them uses those in the rows below its own:
 //!
 //! | Module | Job |
 //! |---|---|
-//! | [`Ingress`], [`admission`] | Which packets are served, and in which order |
+//! | `pipeline` | A client's request, from its bytes to its reply. Drivers implement its [`Ingress`]. |
+//! | [`admission`] | Which packets are served, and in which order |
 //! | [`takeover`] | Rebuilds and resharding |
 //! | [`login`], [`paxos`] | Logins and the guess limit; deciding writes |
-//! | [`shares`] | Recovering the shares that this node cannot open |
+//! | [`shares`], `tickets` | Recovering the shares that this node cannot open; the provider's tickets |
 //! | [`repair`] | Fetching the records that this node missed |
 //! | [`records`] | Certified records and their storage |
 //! | [`ownership`] | Partitions, the clock and heartbeats |
+//!
+//! `peer` sends and dispatches the messages of all modules. These uses point upward:
+//!
+//! | Module | Uses | For |
+//! |---|---|---|
+//! | `login` | `takeover`, `pipeline` | Loss epochs; [`Node::get_now`] |
+//! | `paxos` | `takeover` | Copies of reset approvals |
+//! | `shares` | `takeover` | Readiness |
+//! | `tickets` | `paxos` | The message that counts a ticket |
+//! | `records` | `takeover`, `paxos`, `tickets` | What an adoption updates; the skew of ballots |
+//! | `ownership` | `takeover`, `repair`, `records` | Rollbacks, readiness and audit events |
 
 pub mod admission;
 mod audit_budget;

@@ -1,0 +1,61 @@
+# One synchronous call per batch of logins
+
+## Problem
+
+A plain login cost a node 191 us, and a prototype with the same wire format, cryptography and syncs 66. Beside the checks of LMDB's pages
+([page-cache.md](page-cache.md)), each request had a task, three batch collectors with a channel each, and its own wait for the log.
+
+## Design
+
+A worker takes up to 32 packets. `pipeline/pass.rs` opens them with one batch of key exchanges. `login/batch.rs` then decides the finishes and
+the starts one after another, asks for the sync, and evaluates and signs while that runs. One task waits for the log and sends all replies.
+A start that waits for capacity, a repair or its padding is parked, and returns in a batch of its own. The queue, the tables and the partition locks are shared as before.
+
+| Option | Verdict |
+|---|---|
+| One `WriteBatch` per pass | Not built. It would hold many partition locks at once, and the store's writes are 1% of the profile. |
+| Keep the whole record in the handshake | No: it doubles a handshake, of which a flood fills the table. A session needs about 100 bytes, and a write reads again. |
+| A generator in user space for the seeds | No: two copies of a process would repeat it. A batch makes one system call for its seeds, and one for its nonces. |
+| `sendmmsg` | Not built. Sending is 9%, but the system call's entry is under 1%. |
+
+The simulator passes every packet through this queue and pass, and half of its random scenarios let packets collect. That replaced a
+separate path without admission. The benchmark that replaced a node's cryptography with constants went with the collectors.
+
+## Each step
+
+One node on one core with a million accounts, saturated by a generator that talks to it alone, with a Zipf exponent of 0.5. The machine's
+load average was about 100, so only figures of one row compare. They are microseconds per login.
+
+| Step | Without | With |
+|---|---|---|
+| Verified branches, the filter of absent rows, and the pass | 303 | 155, 170 |
+| A record is read once, tables are rings, and a backlog [commits less often](commit-cadence.md) | 191, 179 | 158, 148 |
+
+Within the second row, the log's thread saved 11 and 12 us. The profile's shares of the store's reads fell from 10% to 7%. The ring
+did not lower the share of the tables, which are bound by cache misses. It stayed because it halves their memory. The pass alone was not
+separated from the store's changes, which [page-cache.md](page-cache.md) measures by themselves.
+
+## What remains
+
+A saturated node's profile after both rows:
+
+| Part | Share |
+|---|---|
+| SIMD kernels and HPKE's hashes | 29% |
+| The worker in the kernel: two datagrams, one page, and preemptions by the other two threads | 19% |
+| Tables, admission and protocol logic, mostly cache misses | 12% |
+| Allocation and copies | 10% |
+| The log's thread | 8% |
+| Scalar ChaCha20-Poly1305 and SHA-512 | 6% |
+| The receiver in the kernel | 4% |
+| The store's lookup | 4% |
+| Encoding, clocks, the runtime and the rest | 8% |
+
+No caller has over 0.6% of the samples in copies or allocation. The prototype has no receiver thread, admission, metrics, leases by account or
+second sync, and keeps a login in one preallocated slot where the node has four tables.
+
+## Wrong guesses
+
+- I expected the order within a pass to matter only among starts and finishes. A review found that a release, which still ran in a task, came after the
+  retry that followed it, and gave up that retry's reservation.
+- I expected the pass to leave the simulator's tests alone. It shifts the random stream, and one expected failure passed with its only seed.
