@@ -59,3 +59,24 @@ second sync, and keeps a login in one preallocated slot where the node has four 
 - I expected the order within a pass to matter only among starts and finishes. A review found that a release, which still ran in a task, came after the
   retry that followed it, and gave up that retry's reservation.
 - I expected the pass to leave the simulator's tests alone. It shifts the random stream, and one expected failure passed with its only seed.
+
+## Against the targets
+
+**All three are missed.** Every figure is CPU time in the node's process with a million accounts, in microseconds per login.
+
+An idle EPYC with only AVX2, five nodes and the real generators. a1e78021 and 817c6b76 alternated three times. The rate was adjusted until the
+nodes used the given share of their cores, and then measured for 6 s. `opaque-ke`'s cryptography took 264 to 288, and an operator's 102 to 109.
+
+| Case | a1e78021 | 817c6b76 | Target with IFMA |
+|---|---|---|---|
+| Plain, one core at 95% | 277, 277, 276, with 599 to 985 failed logins | 244, 254, 231, with none | 85 |
+| The same again, after a restart | 355, 370, 371 | 268, 284, 244 | |
+| Plain, one core at half | 457, 517, 543 | 286, 328, 312 | |
+| The median login there, ms | 11.0, 11.2, 11.0 | 9.4, 9.4, 9.4 | 8 |
+| The peak's mix, two cores at half | 462, 547, 481 | 312, 305, 313 | 130 on four cores |
+
+In the first row the old nodes were overloaded and shed a part of the requests, which lowers their figure. The second row compares better.
+
+With IFMA there was no idle machine. At a load average of 37, one saturated node took 123, 105 and 120, while `opaque-ke` took 224, 238 and 262
+and an operator's cryptography 30 to 38. That is 1.8, 2.3 and 2.2 times as fast, against a target of 2.3. Half of four cores was not measured,
+because the real generators cannot supply that rate beside five such nodes on one machine.

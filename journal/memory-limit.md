@@ -39,3 +39,9 @@ authenticated operators fill them.
 `sysinfo` reads `memory.max` but not `memory.high`, so the node reads that for its group and the ancestors. `limits.memory_mib` sets a limit
 without a control group, which also lets a test run without privileges. The manifests request four cores and set no CPU limit, so the
 process saw all of the host's. They now pass the request as `--worker-threads`.
+
+## Result
+
+One node with a million accounts, two workers and `limits.memory_mib = 256` served 5,000 starts a second for 50 s, with 6% unknown names and
+300 ms between the rounds. Its resident size peaked at 142 MiB. The generator, which neither retries nor claims a reservation, gave up 241 of
+about 235,000 logins; their cause was not isolated. No run used a real control group, or filled all tables at once.
