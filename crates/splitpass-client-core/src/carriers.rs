@@ -50,9 +50,6 @@ pub trait Carriers: ThreadSafe + 'static {
         self.post(url, body)
     }
 
-    /// Begins to connect to the server of `url`, because a [`Self::post`] is likely to follow.
-    fn preconnect(&self, _url: &str) {}
-
     /// Returns whether the response to a [`Self::post`] has begun to arrive and is incomplete. The
     /// client then postpones further downloads, which would share a slow link with it.
     fn is_receiving(&self) -> bool {

@@ -8,12 +8,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-
-use super::channels::ChannelEntries;
+use splitpass_crypto::PublicSealingKey;
+use splitpass_protocol::OperatorIndex;
+use splitpass_protocol::transport::ClientChannel;
 
 /// A node keeps a channel for 60 s, and afterwards would repeat the key exchange.
 const MAX_AGE: Duration = Duration::from_secs(50);
 const MAX_IDLE_COUNT: usize = 1024;
+
+pub(crate) type ChannelEntries = Vec<((OperatorIndex, u32, PublicSealingKey), ClientChannel)>;
 
 /// The channels of finished operations, each set with the monotonic time of its first use.
 #[derive(Clone, Default)]

@@ -3,17 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use splitpass_crypto::{PublicSealingKey, Zeroizing};
+use splitpass_crypto::Zeroizing;
 use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::transport::{ClientChannel, RequestId, SealedRequest};
 use splitpass_protocol::{NodeId, OPERATOR_COUNT, OperatorIndex};
 
-use crate::channel_pool::PoolSlot;
+use crate::channel_pool::{ChannelEntries, ChannelPool, PoolSlot};
 use crate::delivery::PerCarrier;
-use crate::operation::Operation;
-use crate::{Carriers, PlatformRng};
-
-pub(crate) type ChannelEntries = Vec<((OperatorIndex, u32, PublicSealingKey), ClientChannel)>;
+use crate::documents::ClusterView;
+use crate::{Carriers, Platform, PlatformRng};
 
 #[derive(Default)]
 pub(crate) struct Channels {
@@ -41,10 +39,8 @@ impl Drop for Channels {
 }
 
 impl Channels {
-    /// Continues the channels of an earlier operation that called this. It precedes any request.
-    pub fn borrow_from_pool(&mut self, operation: &Operation) {
-        let pool = &operation.client.shared.channel_pool;
-        let (slot, entries) = pool.take_entries(operation.get_monotonic_time());
+    pub fn borrow_from_pool(&mut self, pool: &ChannelPool, now: Duration) {
+        let (slot, entries) = pool.take_entries(now);
         (self.pool_slot, self.entries) = (Some(slot), entries);
     }
 
@@ -55,30 +51,31 @@ impl Channels {
     /// runs beside the others `needs_own_channel`.
     pub fn seal_request(
         &mut self,
-        operation: &Operation,
+        platform: &dyn Platform,
+        view: &ClusterView,
         operators: OperatorSet,
         (operator, node): (OperatorIndex, NodeId),
         request: &[u8],
         needs_own_channel: bool,
     ) -> Option<SealedRequest> {
-        let get_recipient = |operator| {
-            let entry = operation.get_route(operator).get_operator(operator);
+        let get_recipient = |operator: OperatorIndex| {
+            let entry = view.routes[operator.to_offset()].get_operator(operator);
             let key_epoch = entry.get_key_epoch();
             Some((operator, key_epoch, *entry.get_transport_key(key_epoch)?))
         };
-        let (platform, recipient) = (operation.get_platform(), get_recipient(operator)?);
+        let recipient = get_recipient(operator)?;
         let is_missing = |recipient: &_| self.entries.iter().all(|it| it.0 != *recipient);
         if is_missing(&recipient) {
             let recipients: Vec<_> =
                 operators.iter().filter_map(get_recipient).filter(is_missing).collect();
             let rng = &mut PlatformRng(platform);
-            let channels = ClientChannel::open_all(operation.cluster.get_id(), &recipients, rng);
+            let channels = ClientChannel::open_all(view.cluster.get_id(), &recipients, rng);
             let entries = std::iter::zip(recipients, channels);
             self.entries.extend(entries.filter_map(|(it, channel)| Some((it, channel?))));
         }
         let (_, channel) = if needs_own_channel {
             let rng = &mut PlatformRng(platform);
-            let channel = ClientChannel::open_all(operation.cluster.get_id(), &[recipient], rng);
+            let channel = ClientChannel::open_all(view.cluster.get_id(), &[recipient], rng);
             self.entries.push((recipient, channel.into_iter().next()??));
             self.entries.last_mut()?
         } else {

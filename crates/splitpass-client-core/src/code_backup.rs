@@ -19,7 +19,7 @@ use splitpass_crypto::{Digest, InheritedKey, SymmetricKey, compute_digest};
 use splitpass_protocol::encoding::decode;
 use splitpass_protocol::{AccountId, Timestamp};
 
-use super::inheritance::recover_previous_export_key;
+use super::export_key::recover_previous_export_key;
 use super::items::{Items, log_failure};
 use super::login::Proof;
 use super::{Client, ClientError, InputError, PlatformRng, RecoveryCode, StorageError, Username};

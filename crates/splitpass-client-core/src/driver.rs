@@ -106,7 +106,8 @@ impl Driver {
     ) -> Option<RequestId> {
         let target = (operator, node.unwrap_or_else(|| operation.get_owner(operator).id));
         let sealed = operation.channels.lock().seal_request(
-            operation,
+            operation.get_platform(),
+            &operation.view,
             self.operators,
             target,
             request,
@@ -141,7 +142,14 @@ impl Driver {
             return;
         }
         let mut seal_half = |half: &[u8]| {
-            let sealed = channels.seal_request(operation, self.operators, target, half, false)?;
+            let sealed = channels.seal_request(
+                operation.get_platform(),
+                &operation.view,
+                self.operators,
+                target,
+                half,
+                false,
+            )?;
             Some(build_sealed_packet(operation, target, sealed))
         };
         if let Some(first) = seal_half(&halves[0])
@@ -487,10 +495,7 @@ fn decode_response(carrier: Carrier, body: &[u8]) -> Result<Vec<ReplyPacket>, Ca
     };
     packets.map_err(|_| {
         let text = String::from_utf8_lossy(&body[..body.len().min(120)]);
-        CarrierError(match body.first() {
-            Some(1) => "the node runs release 0.1.0, which needs an upgrade".to_owned(),
-            _ => ["the response is not a packet of version 2: ", &sanitize_text(text.trim())]
-                .concat(),
-        })
+        let prefix = "the response is not a packet of version 2: ";
+        CarrierError([prefix, &sanitize_text(text.trim())].concat())
     })
 }

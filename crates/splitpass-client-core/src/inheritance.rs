@@ -3,12 +3,9 @@
 //! Another device may have that backup, so the new credential gets the old one's
 //! [`InheritedKey`]. Only a login reveals it, and a login authorizes one fixed value. A change
 //! therefore logs in a second time, unless this device has the backup and moves it to a new key.
-//!
-//! Releases up to `dd16367` encrypted the backup under the export key. Only the device key's seed has
-//! room for that, so such a change hides it there, under a pad from its own export key.
 
 use parking_lot::Mutex;
-use splitpass_crypto::{InheritedKey, SigningKey, SymmetricKey, Zeroizing};
+use splitpass_crypto::{InheritedKey, SymmetricKey};
 use splitpass_protocol::AccountId;
 
 use super::code_backup::BackupTransfer;
@@ -50,7 +47,7 @@ impl Inheritance {
         self.state.lock().key.clone()
     }
 
-    /// Returns the export key that a change must pass on with [`derive_device_key`].
+    /// Returns the export key that a change must pass on with [`crate::export_key::derive_device_key`].
     pub fn get_export_key(&self) -> Option<SymmetricKey> {
         self.state.lock().export_key.clone()
     }
@@ -94,24 +91,4 @@ impl Inheritance {
             transfer.finish().await;
         }
     }
-}
-
-/// Returns the device key of a credential with `export_key` that passes `previous_export_key` on.
-/// Without `export_key`, it is as unpredictable as a random one.
-pub(super) fn derive_device_key(
-    export_key: &SymmetricKey,
-    previous_export_key: &SymmetricKey,
-) -> SigningKey {
-    SigningKey::from_seed(&apply_pad(export_key, previous_export_key.expose_secret()))
-}
-
-/// Reverses [`derive_device_key`]. A credential that passes no key on gives a random one.
-pub(super) fn recover_previous_export_key(proof: &Proof) -> Option<SymmetricKey> {
-    let (export_key, device_key) = (proof.envelope.get_export_key(), proof.unwrap_device_key()?);
-    Some(SymmetricKey::from_bytes(&apply_pad(&export_key, device_key.expose_seed())))
-}
-
-fn apply_pad(export_key: &SymmetricKey, bytes: &[u8; 32]) -> Zeroizing<[u8; 32]> {
-    let pad = export_key.derive("splitpass/6/previous-export-key", &[]);
-    Zeroizing::new(std::array::from_fn(|offset| bytes[offset] ^ pad.expose_secret()[offset]))
 }

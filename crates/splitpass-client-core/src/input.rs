@@ -9,13 +9,8 @@ use splitpass_protocol::encoding::encode_with_domain;
 use splitpass_protocol::{AccountId, ClusterId};
 use zeroize::Zeroizing;
 
-use super::InputError;
 use super::unicode::{IdentifierTable, PASSWORD_CHARACTERS, normalize_nfc};
-
-/// The longest username, in UTF-8 before normalization.
-pub const MAX_USERNAME_BYTES: usize = 1024;
-/// The longest password, in UTF-8 before normalization: at least 1024 characters of any script.
-pub const MAX_PASSWORD_BYTES: usize = 4096;
+use super::{InputError, MAX_PASSWORD_BYTES, MAX_USERNAME_BYTES};
 
 /// A username under the mappings of UsernameCaseMapped.
 ///

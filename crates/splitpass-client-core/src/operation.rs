@@ -17,7 +17,7 @@ use splitpass_protocol::{AccountId, Epochs, OPERATOR_COUNT, OperatorIndex, THRES
 
 use super::channels::Channels;
 use super::documents::ClusterView;
-use super::{Client, Platform};
+use super::{Client, Platform, Username};
 
 /// An expiry that is closer than this is replaced before a retry.
 const MIN_REMAINING_LIFETIME: Duration = Duration::from_secs(1);
@@ -67,7 +67,7 @@ pub(super) struct Operation {
     extension_count: usize,
     epoch_selector: EpochSelector,
     /// The source of `cluster`, and of the routes to the operators.
-    view: Arc<ClusterView>,
+    pub view: Arc<ClusterView>,
     is_clock_refused: bool,
     reports: [Report; OPERATOR_COUNT],
 }
@@ -110,6 +110,12 @@ impl Operation {
     pub fn create_successor(&self) -> Self {
         let deadline = self.deadline.saturating_sub(self.commit_extension);
         Self { deadline, ..Self::new(&self.client, self.account) }
+    }
+
+    /// Continues the channels of an earlier operation that called this. It precedes any request.
+    pub fn borrow_channels(&self) {
+        let pool = &self.client.shared.channel_pool;
+        self.channels.lock().borrow_from_pool(pool, self.get_monotonic_time());
     }
 
     pub fn get_platform(&self) -> &dyn Platform {
@@ -315,6 +321,12 @@ impl Operation {
 
     fn get_monotonic_ms(&self) -> i64 {
         self.get_platform().get_monotonic_time().as_millis().try_into().unwrap_or(i64::MAX)
+    }
+}
+
+impl Client {
+    pub(super) fn create_operation(&self, username: &Username) -> Operation {
+        Operation::new(self, username.derive_account(self.get_cluster().get_id()))
     }
 }
 

@@ -7,34 +7,8 @@ use std::time::Duration;
 use rand_core::{TryCryptoRng, TryRng};
 use splitpass_crypto::{Argon2Profile, CryptoError, OprfOutput, StretchedOutput};
 use splitpass_protocol::{OperatorIndex, Timestamp};
-pub(super) use target::Task;
-pub use target::{PlatformFuture, ThreadSafe};
 
-use super::{Carriers, Storage};
-
-#[cfg(not(target_arch = "wasm32"))]
-mod target {
-    /// A boxed future, which is `Send` except on wasm32.
-    pub type PlatformFuture<T> = futures::future::BoxFuture<'static, T>;
-    /// `Send + Sync`, except on wasm32.
-    pub trait ThreadSafe: Send + Sync {}
-    impl<T: Send + Sync> ThreadSafe for T {}
-    /// A future that can be boxed as a [`PlatformFuture`].
-    pub trait Task: Future<Output = ()> + Send + 'static {}
-    impl<T: Future<Output = ()> + Send + 'static> Task for T {}
-}
-
-#[cfg(target_arch = "wasm32")]
-mod target {
-    /// A boxed future, which is `Send` except on wasm32.
-    pub type PlatformFuture<T> = futures::future::LocalBoxFuture<'static, T>;
-    /// `Send + Sync`, except on wasm32.
-    pub trait ThreadSafe {}
-    impl<T> ThreadSafe for T {}
-    /// A future that can be boxed as a [`PlatformFuture`].
-    pub trait Task: Future<Output = ()> + 'static {}
-    impl<T: Future<Output = ()> + 'static> Task for T {}
-}
+use super::{Carriers, PlatformFuture, Storage, ThreadSafe};
 
 /// Everything nondeterministic or slow that a [`super::Client`] uses.
 pub trait Platform: ThreadSafe + 'static {

@@ -10,9 +10,9 @@ use splitpass_protocol::cluster::{Cluster, ClusterDocument};
 use splitpass_protocol::{AccountId, OPERATOR_COUNT, OperatorIndex};
 
 use super::Platform;
+use super::attempts::{ProofCache, UndecidedAttempt};
 use super::channel_pool::ChannelPool;
 use super::documents::{ClusterView, Documents};
-use super::login::{ProofCache, UndecidedAttempt};
 
 /// The shortest time between two requests for one operator's `cluster.json`, whatever it claims.
 const CLUSTER_UPDATE_INTERVAL: Duration = Duration::from_secs(1);

@@ -1,6 +1,6 @@
 //! The device's durable storage, which holds device keys, and a recovery code until the user has it.
 
-use super::{PlatformFuture, RecoveryCode, ThreadSafe};
+use super::{PlatformFuture, RecoveryCode, StorageError, ThreadSafe};
 
 /// Small items that outlast the process. A key has the form `HEX/HEX.EXTENSION`.
 ///
@@ -30,8 +30,3 @@ pub trait Storage: ThreadSafe + 'static {
         tracing::warn!("{message}");
     }
 }
-
-/// Why a [`Storage`] call failed.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0}")]
-pub struct StorageError(pub String);

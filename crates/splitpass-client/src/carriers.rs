@@ -53,10 +53,4 @@ impl Carriers for NativeCarriers {
     fn is_receiving(&self) -> bool {
         Arc::strong_count(&self.body_guard) > 1
     }
-
-    fn preconnect(&self, url: &str) {
-        if let Ok(permit) = self.limits.acquire_permit(url) {
-            self.pool.preconnect(url, permit);
-        }
-    }
 }

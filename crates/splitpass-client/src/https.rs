@@ -4,15 +4,13 @@ use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::error::Error;
 use std::net::IpAddr;
-use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use base64::Engine as _;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
-use futures::channel::oneshot;
-use futures::future::{Either, OptionFuture, join, select};
+use futures::future::{Either, join, select};
 use http::header::{AUTHORIZATION, PROXY_AUTHORIZATION};
 use http::uri::Authority;
 use http::{Method, Request, Uri};
@@ -41,8 +39,6 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Nodes close an idle connection after 60 s.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(50);
-/// They close one that has had no request sooner.
-const MAX_UNUSED_DURATION: Duration = Duration::from_secs(2);
 /// How long a request waits for any response from its server before the idle connections are
 /// dropped, unless four times the least latency is longer. The first retry follows after 1 s.
 const SERVER_SILENCE_TIMEOUT: Duration = Duration::from_millis(750);
@@ -64,7 +60,6 @@ pub(crate) struct Pool {
     /// Before a response, each request has a client of its own. hyper gives a connection to the oldest
     /// waiting request, so a login's second round would follow all obsolete copies of its first.
     clients: Mutex<HashMap<Option<Authority>, SharedClient>>,
-    servers: Arc<Mutex<HashMap<Option<Authority>, Server>>>,
 }
 
 /// Bounds the requests in progress to each URL.
@@ -73,25 +68,19 @@ pub(crate) struct RequestLimits {
     semaphores: Mutex<HashMap<String, Arc<Semaphore>>>,
 }
 
-/// When a server was last used, and the connection that was then begun for its next request.
-type Server = (Instant, Option<oneshot::Receiver<Stream>>);
-
 type SharedClient = (Instant, Duration, Arc<HttpClient>);
 
 type HttpClient = Client<BoxCloneSyncService<Uri, Stream, BoxError>, Full<Bytes>>;
 
 impl Pool {
     pub fn new(source_address: Option<IpAddr>) -> Self {
-        Self { source_address, clients: Mutex::default(), servers: Arc::default() }
+        Self { source_address, clients: Mutex::default() }
     }
 
     /// Posts `body`, and returns once the head of the response has arrived.
     pub async fn send_request(&self, url: &str, body: Vec<u8>) -> Result<Incoming, CarrierError> {
         let mut request = build_request(url, body).map_err(|error| describe_error(&*error))?;
         let authority = request.uri().authority().cloned();
-        if let Some((time, None)) = self.servers.lock().get_mut(&authority) {
-            *time = Instant::now();
-        }
         let shared_client = self.find_client(&authority);
         let (latency, client) = (shared_client.clone())
             .unwrap_or_else(|| (Duration::ZERO, Arc::new(self.create_client())));
@@ -154,30 +143,6 @@ impl Pool {
         });
     }
 
-    /// Begins a connection that the next request to the server of `url` takes, even while its
-    /// handshake is in progress. A server that was used recently has one in the pool already.
-    pub fn preconnect(&self, url: &str, permit: OwnedSemaphorePermit) {
-        let Ok(uri) = url.parse::<Uri>() else { return };
-        let mut servers = self.servers.lock();
-        servers.retain(|_, (time, connection)| {
-            time.elapsed() < if connection.is_some() { MAX_UNUSED_DURATION } else { IDLE_TIMEOUT }
-        });
-        if let Entry::Vacant(entry) = servers.entry(uri.authority().cloned()) {
-            let ((mut sender, receiver), source) = (oneshot::channel(), self.source_address);
-            entry.insert((Instant::now(), Some(receiver)));
-            tokio::spawn(async move {
-                let connection =
-                    pin!(timeout(CONNECT_TIMEOUT, connect(uri, &PROXIES, source, None)));
-                if let Either::Left((Ok(Ok(stream)), _)) =
-                    select(connection, sender.cancellation()).await
-                {
-                    sender.send(stream).ok();
-                }
-                drop(permit);
-            });
-        }
-    }
-
     fn find_client(&self, authority: &Option<Authority>) -> Option<(Duration, Arc<HttpClient>)> {
         let (mut clients, now) = (self.clients.lock(), Instant::now());
         clients.retain(|_, (time, ..)| now - *time < IDLE_TIMEOUT);
@@ -185,18 +150,10 @@ impl Pool {
     }
 
     fn create_client(&self) -> HttpClient {
-        let (source, servers) = (self.source_address, Arc::clone(&self.servers));
+        let source = self.source_address;
         let connector = service_fn(move |uri: Uri| {
-            let entry = servers.lock().insert(uri.authority().cloned(), (Instant::now(), None));
-            let receiver =
-                entry.filter(|it| it.0.elapsed() < MAX_UNUSED_DURATION).and_then(|it| it.1);
             let protocol = EXTRA_PROTOCOL.try_with(Clone::clone).unwrap_or_default();
-            async move {
-                match OptionFuture::from(receiver).await {
-                    Some(Ok(stream)) => Ok(stream),
-                    _ => timeout(CONNECT_TIMEOUT, connect(uri, &PROXIES, source, protocol)).await?,
-                }
-            }
+            async move { timeout(CONNECT_TIMEOUT, connect(uri, &PROXIES, source, protocol)).await? }
         });
         Client::builder(TokioExecutor::new())
             .timer(TokioTimer::new())
@@ -267,6 +224,8 @@ fn describe_error(error: &(dyn Error + 'static)) -> CarrierError {
 
 #[cfg(test)]
 mod tests {
+    use std::pin::pin;
+
     use futures::future::{join, join_all, select_all};
     use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
     use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -299,27 +258,6 @@ mod tests {
         let result =
             tokio::time::timeout(2 * CONNECT_TIMEOUT, pool.post(&url, Vec::new(), 0)).await;
         assert!(matches!(result, Ok(Err(_))), "{result:?}");
-    }
-
-    #[tokio::test]
-    async fn requests_take_the_connection_that_preconnect_has_begun() {
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let (pool, url) = (Pool::new(None), format!("http://{}", listener.local_addr().unwrap()));
-        let post_twice = async {
-            for _ in 0..2 {
-                pool.preconnect(&url, RequestLimits::new(1).acquire_permit(&url).unwrap());
-                assert_eq!(pool.post(&url, Vec::new(), 2).await.unwrap(), b"ok");
-                tokio::task::yield_now().await;
-            }
-        };
-        let serve_one_connection = async {
-            let mut stream = listener.accept().await.unwrap().0;
-            for _ in 0..2 {
-                answer_request(&mut stream, "/").await;
-            }
-        };
-        timeout(CONNECT_TIMEOUT, join(post_twice, serve_one_connection)).await.unwrap();
-        assert!(listener.into_std().unwrap().accept().is_err(), "there is a second connection");
     }
 
     /// Returns a pool with `count` idle connections to `listener`, and their other ends.

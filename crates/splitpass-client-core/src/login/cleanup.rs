@@ -10,14 +10,15 @@ use splitpass_protocol::statement::{Certified, Statement};
 use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::transport::PriorityToken;
 
-use super::handshake::{ElementOrigin, UndecidedAttempt};
-use super::pending_proofs::{PendingProof, deliver_proofs, save_proofs};
+use super::handshake::ElementOrigin;
+use super::pending_proofs::{deliver_proofs, save_proofs};
 use super::state::Stage;
 use super::{Login, Proof};
+use crate::attempts::{PendingProof, UndecidedAttempt};
 use crate::delivery::Mode;
 use crate::delivery::timers::{LINGER_DURATION, REQUEST_TIMEOUT, scale};
+use crate::future::Task;
 use crate::operation::Operation;
-use crate::platform::Task;
 use crate::{Client, ClientError, PlatformFuture};
 
 /// How long a login that has timed out awaits the evaluations that it has claimed.

@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use splitpass_crypto::{
     Answer, Argon2Profile, ClientLogin, ClientSession, Element, Ke1, KeyExchange, OpenedEnvelope,
-    OprfOutput, PublicSigningKey, StretchedOutput, SymmetricKey, is_on_polynomial,
-    validate_element,
+    OprfOutput, StretchedOutput, SymmetricKey, is_on_polynomial, validate_element,
 };
 use splitpass_protocol::cluster::KeyPolicy;
 use splitpass_protocol::message::Evaluation;
 use splitpass_protocol::subsets::{OperatorSet, iter_subsets};
-use splitpass_protocol::{AccountId, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
+use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
+use crate::attempts::UndecidedAttempt;
 use crate::exchange::Exchange;
 use crate::operation::Operation;
 use crate::{ClientError, PlatformRng};
@@ -42,18 +42,6 @@ pub(super) enum ElementOrigin {
     /// The handshake opens nothing. Until three evaluations combine, it must be used exactly as one
     /// of [`Self::SamePassword`], so that operators count the comparison before they learn its result.
     OtherPassword,
-}
-
-/// The blinded element of a login without a verdict.
-///
-/// Operators count attempts by blinded element. So a password that is repeated with its seed is one
-/// attempt, and its success removes the earlier entries.
-pub(crate) struct UndecidedAttempt {
-    pub(super) account: AccountId,
-    /// A login with other keys repeats nothing, because it may have only one entry to use.
-    pub(super) owner_keys: Vec<PublicSigningKey>,
-    pub(super) seed: SymmetricKey,
-    pub(super) element: Element,
 }
 
 /// An evaluation and the OPAQUE context string that it must verify under.

@@ -5,10 +5,12 @@
 
 mod cleanup;
 mod decision;
+mod evaluations;
 mod handshake;
 mod older_keys;
 mod outage;
 mod pending_proofs;
+mod replies;
 mod state;
 
 use std::future::poll_fn;
@@ -20,38 +22,31 @@ use std::time::Duration;
 use futures::FutureExt as _;
 use futures::channel::oneshot;
 use splitpass_crypto::{
-    ClientSession, ClientSignature, Digest, OpenedEnvelope, SigningKey, SymmetricKey,
-    WrappedDeviceKey,
+    ClientSignature, Digest, OpenedEnvelope, SigningKey, SymmetricKey, WrappedDeviceKey,
 };
-use splitpass_protocol::context::{
-    build_opaque_context, build_owner_proof_input, build_password_proof_input,
-};
+use splitpass_protocol::context::build_owner_proof_input;
 use splitpass_protocol::encoding::encode;
-use splitpass_protocol::message::{
-    FinishPayload, FinishRequest, OwnerProof, Purpose, Refusal, Request, Response, StartRequest,
-    StartResponse,
-};
+use splitpass_protocol::message::{OwnerProof, Purpose, Request, StartRequest};
 use splitpass_protocol::statement::{Certified, Statement};
 use splitpass_protocol::subsets::{OperatorSet, select_by_rank};
 use splitpass_protocol::ticket::Action as TicketAction;
 use splitpass_protocol::transport::PriorityToken;
-use splitpass_protocol::{AttemptId, OPERATOR_COUNT, OperatorIndex, THRESHOLD, Timestamp};
+use splitpass_protocol::{AttemptId, OPERATOR_COUNT, THRESHOLD, Timestamp};
 
 use self::decision::{
-    Action, KeyChange, REPETITION_TIMEOUT, Retry, Verdict, find_awaited_operator, is_limit_full,
-    select_action, select_connection_policy,
+    Action, KeyChange, Retry, Verdict, find_awaited_operator, select_action,
+    select_connection_policy,
 };
-use self::handshake::{Candidate, ElementOrigin, MIN_TIME_AFTER_SEARCH, SearchResult};
-pub(super) use self::handshake::{Handshake, UndecidedAttempt};
+use self::handshake::ElementOrigin;
+pub(super) use self::handshake::Handshake;
 use self::older_keys::{split_keys, try_older_keys};
 use self::outage::wait_for_outages;
-pub(super) use self::pending_proofs::ProofCache;
 use self::pending_proofs::deliver_proofs;
-use self::state::{Context, Phase, Rejection, Reply, Stage, State};
+use self::state::{Context, Phase, Stage, State};
 use super::delivery::Scheduler;
 use super::device::Device;
-use super::exchange::{Event, Exchange, OperatorReply};
-use super::operation::{Failure, Operation};
+use super::exchange::{Event, Exchange};
+use super::operation::Operation;
 use super::quorum::{SignatureCollector, TicketRefusals};
 use super::{ClientError, DeviceState, PlatformFuture, Ticket};
 
@@ -100,7 +95,7 @@ struct Login {
     outage_query: Option<PlatformFuture<OperatorSet>>,
     /// Whether a proof of the attempt is among the client's pending ones.
     has_saved_proof: bool,
-    /// Whether the attempt was offered to the next login, as [`UndecidedAttempt`].
+    /// Whether the attempt was offered to the next login, as [`crate::attempts::UndecidedAttempt`].
     is_undecided: bool,
 }
 
@@ -436,209 +431,6 @@ impl Login {
         }
     }
 
-    /// Handles `first` and every other reply that has arrived.
-    fn handle_replies(&mut self, first: OperatorReply) {
-        let mut next = Some(first);
-        while let Some(OperatorReply { operator, index, result }) = next {
-            let step = self.steps[index].take().expect("a request has at most one reply");
-            let is_outdated = matches!(step, Step::Start(context) if context != self.state.context);
-            let outcome = match (step, result) {
-                (Step::Start(context), Ok(Response::Start(response))) => {
-                    let result = self.handle_start_response(operator, context, *response);
-                    result.map(|()| Reply::Accepted)
-                }
-                (Step::Finish(session_key), Ok(Response::Finish(ciphertext))) => {
-                    let result = self.handle_finish_response(operator, &session_key, &ciphertext);
-                    result.map(|()| Reply::Accepted)
-                }
-                (_, Ok(_)) => Err("does not answer the request"),
-                (_, Err(failure)) => Ok(self.handle_failure(operator, &failure, is_outdated)),
-            };
-            let reply = outcome.unwrap_or_else(|reason| {
-                self.exchange.reject_reply(operator, reason);
-                Reply::Unusable
-            });
-            let was_full = is_limit_full(&self.state);
-            // A reply under an earlier context replaces none, but shows that the operator is there.
-            let state = self.state.get_operator_mut(operator);
-            state.reply = state.reply.filter(|_| is_outdated).or(Some(reply));
-            state.has_lacked_capacity |= reply.lacks_capacity();
-            if was_full || is_limit_full(&self.state) {
-                self.state.full_limit_time = Some(self.exchange.get_time());
-            }
-            next = self.exchange.pop_reply();
-        }
-    }
-
-    fn handle_failure(
-        &mut self,
-        operator: OperatorIndex,
-        failure: &Failure,
-        is_outdated: bool,
-    ) -> Reply {
-        self.ticket_refusals.record_failure(operator, failure);
-        let state = self.state.get_operator_mut(operator);
-        state.offer.take_if(|offer| matches!(offer.stage, Stage::Reserved | Stage::Claimed));
-        match failure {
-            &Failure::Refused(Refusal::Throttled { retry_after_s, version_tag }) => {
-                // Without an owner proof, the refusal does not depend on the version.
-                if !is_outdated && self.state.context.owner_key.is_some() {
-                    self.state.record_version_tag(operator, version_tag);
-                }
-                Reply::Throttled { retry_after_s }
-            }
-            Failure::Refused(Refusal::Busy) => Reply::Busy,
-            Failure::Refused(Refusal::ClockSkew) => Reply::ClockSkew,
-            Failure::Refused(Refusal::StaleEpochs(_)) => Reply::StaleEpochs,
-            // The operator serves the account, and a new start gets a new handshake.
-            Failure::Refused(Refusal::UnknownHandshake | Refusal::ResetPending)
-            | Failure::Unusable(_) => Reply::Unusable,
-            failure if failure.is_overload() => Reply::Overloaded,
-            _ => Reply::Refused,
-        }
-    }
-
-    fn handle_start_response(
-        &mut self,
-        operator: OperatorIndex,
-        context: Context,
-        StartResponse { version_tag, epochs, evaluation }: StartResponse,
-    ) -> Result<(), &'static str> {
-        let state = self.state.get_operator_mut(operator);
-        state.may_hold_capacity = true;
-        state.may_have_evaluated |= evaluation.is_some();
-        if context.epochs.is_none() {
-            self.exchange.operation.record_epochs(operator, epochs);
-        }
-        if context != self.state.context {
-            return Ok(());
-        }
-        self.state.record_version_tag(operator, version_tag);
-        let operation = &self.exchange.operation;
-        if let Some(evaluation) = &evaluation {
-            let state = self.state.get_operator_mut(operator);
-            state.profile = Some((version_tag, evaluation.argon2_profile));
-            // Once the envelope is open, a late evaluation's element is not used.
-            if self.opened.is_none() {
-                (self.handshake.check_element(evaluation))
-                    .inspect_err(|_| state.has_sent_invalid_element = true)?;
-            }
-            self.handshake.prepare(operation, operator, evaluation)?;
-        }
-        let candidate = evaluation.map(|evaluation| {
-            let (account, timestamp) = (&operation.account, context.timestamp);
-            let context =
-                build_opaque_context(account, &self.purpose, timestamp, &epochs, operator);
-            Candidate { operator, evaluation, context }
-        });
-        self.state.record_answer(operator, (version_tag, epochs), candidate);
-        Ok(())
-    }
-
-    fn handle_finish_response(
-        &mut self,
-        operator: OperatorIndex,
-        session_key: &SymmetricKey,
-        ciphertext: &[u8],
-    ) -> Result<(), &'static str> {
-        let payload = FinishPayload::decrypt(session_key, ciphertext).ok_or("does not decrypt")?;
-        let state = self.state.get_operator_mut(operator);
-        (state.may_hold_capacity, state.has_finished) = (false, true);
-        self.refresh_interval = self.refresh_interval.min(payload.refresh_interval.max(1));
-        self.priority_tokens[operator.to_offset()] = Some(payload.priority_token);
-        let details = (payload.wrapped_device_key, payload.key_epochs);
-        self.payloads.insert(operator, payload.statement, details, payload.signature)
-    }
-
-    /// Returns the token that three operators issued. Fewer could hand out a useless one.
-    fn find_priority_token(&self) -> Option<&PriorityToken> {
-        let tokens = || self.priority_tokens.iter().flatten();
-        tokens().find(|token| tokens().filter(|other| other == token).count() >= THRESHOLD)
-    }
-
-    fn take_proof(&mut self) -> Option<Proof> {
-        let (certified, (wrapped_device_key, key_epochs)) =
-            self.payloads.find_quorum(&mut self.exchange)?;
-        let (envelope, argon2_profile) = self.opened.clone()?;
-        let refresh_interval = self.refresh_interval;
-        Some(Proof {
-            certified,
-            key_epochs,
-            argon2_profile,
-            refresh_interval,
-            wrapped_device_key,
-            handshake: self.handshake.clone_without_seed(),
-            envelope,
-        })
-    }
-
-    /// Finishes late evaluations of the opened envelope, and searches among the others.
-    async fn process_evaluations(&mut self) -> Result<(), ClientError> {
-        self.finish_late_evaluations();
-        let Some((members, (version_tag, _), profile_index)) = self.state.find_search_members()
-        else {
-            return Ok(());
-        };
-        let settings = self.exchange.operation.cluster.get_settings();
-        let profile = settings.argon2_profiles[usize::from(profile_index)];
-        let (candidates, start_time) =
-            (self.state.list_candidates(members), self.exchange.get_time());
-        match self.handshake.search(&mut self.exchange, profile, &candidates).await? {
-            SearchResult::Opened(envelope, sessions) => {
-                if self.opened.replace((envelope, profile_index)).is_none() {
-                    let now = self.exchange.get_time();
-                    self.exchange.driver.scheduler.begin_round(now);
-                }
-                (self.state.is_opened, self.state.rejection) = (true, None);
-                self.outage_query = None;
-                self.send_finish(members, sessions);
-            }
-            SearchResult::Rejected { is_consistent } => {
-                let previous = self.state.rejection;
-                if previous.is_none_or(|it| it.members != members) {
-                    (self.state.outages, self.outage_query) = (None, None);
-                }
-                let deadline = previous.map_or(self.exchange.operation.deadline, |it| it.deadline);
-                let was_consistent = previous.is_none_or(|it| it.is_consistent);
-                let is_timeout_short =
-                    self.exchange.operation.client.config.timeout < MIN_TIME_AFTER_SEARCH;
-                if was_consistent && !is_consistent || previous.is_none() && is_timeout_short {
-                    // The absent operators may need a retry, which had to wait for the search, and
-                    // the verdict needs their silence.
-                    self.exchange.operation.extend_deadline(MIN_TIME_AFTER_SEARCH);
-                }
-                // A new context repeats the search, but the absent operators have had their time.
-                let end_time = previous
-                    .filter(|it| {
-                        it.members == members && it.end_time + REPETITION_TIMEOUT <= start_time
-                    })
-                    .map_or(self.exchange.get_time(), |it| it.end_time);
-                self.state.rejection = Some(Rejection {
-                    context: self.state.context,
-                    version_tag,
-                    profile_index,
-                    members,
-                    is_consistent: was_consistent && is_consistent,
-                    first_start_time: previous.map_or(start_time, |it| it.first_start_time),
-                    end_time,
-                    deadline,
-                });
-            }
-        }
-        Ok(())
-    }
-
-    fn finish_late_evaluations(&mut self) {
-        self.state.has_new_evaluation = false;
-        let operators = self.state.list_evaluated();
-        if let Some((envelope, _)) = &self.opened
-            && !operators.is_empty()
-        {
-            let sessions = self.handshake.finish(envelope, &self.state.list_candidates(operators));
-            self.send_finish(operators, sessions);
-        }
-    }
-
     /// Returns the latest expiry that three operators will sign, once three have signed a token.
     ///
     /// Their lifetimes differ while one of them lacks an update of the settings. A lifetime that no
@@ -660,42 +452,5 @@ impl Login {
         let lifetime_s = select_by_rank(&lifetimes_s, OPERATOR_COUNT - THRESHOLD).flatten()?;
         let timestamp = self.state.context.timestamp;
         Some(Timestamp(timestamp.0.saturating_add(lifetime_s.saturating_mul(1000))))
-    }
-
-    /// Returns the client key's signature over the attempt, if the envelope is open.
-    fn sign_attempt(&mut self) -> Option<ClientSignature> {
-        let (envelope, _) = self.opened.as_ref()?;
-        let sign = || envelope.sign(&build_password_proof_input(&self.attempt));
-        Some(*self.signature.get_or_insert_with(sign))
-    }
-
-    /// Sends `KE3` to each of `operators` whose element of `sessions` is present.
-    fn send_finish(&mut self, operators: OperatorSet, sessions: Vec<Option<ClientSession>>) {
-        let mut ticket = None;
-        if let Purpose::Write(intent) = &self.purpose {
-            let operation @ Operation { cluster, account, .. } = &self.exchange.operation;
-            let expiry = *self.expiry.insert(operation.select_expiry(self.expiry));
-            ticket = (self.ticket.as_ref())
-                .map(|it| it.build_write_proof(cluster.get_id(), account, intent, expiry));
-        }
-        let signature = self.sign_attempt();
-        for (operator, session) in operators.iter().zip(sessions) {
-            if let Some(ClientSession { ke3, session_key }) = session
-                && let Some(Stage::Evaluated(candidate)) =
-                    self.state.get_operator_mut(operator).set_stage(Stage::Finished)
-            {
-                let request = Request::Finish(FinishRequest {
-                    account: self.exchange.operation.account,
-                    handshake: candidate.evaluation.handshake,
-                    ke3,
-                    signature: signature
-                        .filter(|_| candidate.evaluation.handshake.accepts_signature()),
-                    expiry: self.expiry,
-                    ticket: ticket.map(Box::new),
-                });
-                self.exchange.send(operator, &encode(&request));
-                self.steps.push(Some(Step::Finish(session_key)));
-            }
-        }
     }
 }

@@ -4,19 +4,17 @@
 //! next login. A proof holds no blind, so it gives no test of the password. Overlapping operations
 //! can overwrite each other's item, which at worst leaves an entry until its expiry.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use futures::channel::oneshot;
 use futures::future::select;
-use parking_lot::Mutex;
 use splitpass_crypto::Digest;
+use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::encoding::encode;
 use splitpass_protocol::message::{MAX_PASSWORD_PROOF_COUNT, PasswordProof, Request};
 use splitpass_protocol::subsets::OperatorSet;
-use splitpass_protocol::{AccountId, OPERATOR_COUNT, OperatorIndex, Timestamp};
 
+use crate::attempts::PendingProof;
 use crate::delivery::ConnectionPolicy;
 use crate::delivery::timers::{REQUEST_TIMEOUT, STRAGGLER_DELAY, scale};
 use crate::exchange::{Event, Exchange, OperatorReply};
@@ -30,20 +28,6 @@ const MAX_CACHED_COUNT: usize = 4096;
 const MAX_STORED_COUNT: usize = 4 * MAX_PASSWORD_PROOF_COUNT;
 /// How long one delivery retries.
 const DELIVERY_TIMEOUT: Duration = scale(REQUEST_TIMEOUT, 3, 1);
-
-/// The proofs in a client's memory, the newest first.
-#[derive(Default)]
-pub(crate) struct ProofCache(Mutex<VecDeque<(AccountId, PendingProof)>>);
-
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-#[cfg_attr(test, derive(Debug))]
-pub(super) struct PendingProof {
-    proof: PasswordProof,
-    /// Whether each operator may still hold the attempt's entry.
-    is_holder: [bool; OPERATOR_COUNT],
-    /// When the entries have expired, even if they aged only half of the time.
-    expiry: Timestamp,
-}
 
 impl PendingProof {
     pub fn new(operation: &Operation, proof: PasswordProof, holders: OperatorSet) -> Self {
@@ -124,7 +108,7 @@ pub(super) async fn deliver_proofs(operation: &mut Operation, precedes_login: bo
     }
 }
 
-/// Sends `proofs` until the deadline, and clears each holder that acknowledges one or cannot read it.
+/// Sends `proofs` until the deadline, and clears each holder that acknowledges one.
 ///
 /// Drops `sender` once three operators hold no entry, and the others are silent for [`STRAGGLER_DELAY`].
 async fn send_proofs(
@@ -163,19 +147,16 @@ async fn send_proofs(
             if has_quorum && sender.is_some() { now + STRAGGLER_DELAY } else { Duration::MAX };
         due = OperatorSet::default();
         match exchange.wait_for_event_until(wake_time).await {
-            Some(Event::Reply(OperatorReply { operator, index, result })) => {
-                // Earlier releases refuse the request as invalid.
-                if result.err().is_none_or(|failure| failure.is_permanent()) {
-                    for index in &requests[index] {
-                        proofs[*index].is_holder[operator.to_offset()] = false;
-                    }
-                    due = OperatorSet::from_fn(|it| it == operator);
+            Some(Event::Reply(OperatorReply { operator, index, result: Ok(_) })) => {
+                for index in &requests[index] {
+                    proofs[*index].is_holder[operator.to_offset()] = false;
                 }
+                due = OperatorSet::from_fn(|it| it == operator);
             }
             Some(Event::Retry) if !exchange.driver.scheduler.conditions.sends_datagrams_once => {
                 due = exchange.list_due()
             }
-            Some(Event::Retry | Event::Stall) => {}
+            Some(Event::Reply(_) | Event::Retry | Event::Stall) => {}
             Some(Event::Deadline) => return,
             None => sender = None,
         }

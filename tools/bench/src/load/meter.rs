@@ -157,10 +157,6 @@ impl Carriers for MeteredCarriers {
         self.inner.post_with_protocol(url, body, protocol)
     }
 
-    fn preconnect(&self, url: &str) {
-        self.inner.preconnect(url);
-    }
-
     fn is_receiving(&self) -> bool {
         self.inner.is_receiving()
     }

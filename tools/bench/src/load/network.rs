@@ -161,11 +161,6 @@ impl Carriers for DelayedCarriers {
             inner.post_with_protocol(&url, body, protocol).await
         })
     }
-
-    fn preconnect(&self, url: &str) {
-        self.open_connection(url);
-        self.inner.preconnect(url);
-    }
 }
 
 fn draw_duration([minimum_ms, maximum_ms]: [f64; 2]) -> Duration {

@@ -170,10 +170,6 @@ impl Carriers for BalancedCarriers {
         self.spawn_health_checks(now);
         self.post_to_relay(self.select_relay(u8::from_str_radix(range, 16).ok(), now), body, now)
     }
-
-    fn preconnect(&self, url: &str) {
-        self.inner.preconnect(url);
-    }
 }
 
 #[cfg(test)]

@@ -3,7 +3,6 @@
 use std::pin::pin;
 
 use futures::future::select;
-use splitpass_protocol::message::Refusal;
 
 use super::*;
 use crate::support::MemoryStorage;
@@ -111,20 +110,6 @@ fn one_peer_that_remembers_the_proof_removes_an_entry() {
 }
 
 #[test]
-fn finish_has_no_signature_for_a_node_of_an_earlier_release() {
-    let fixture = Fixture::new(11);
-    fixture.edit_replies(|operator, reply| {
-        if let Some(evaluation) = get_evaluation(reply).filter(|_| operator == 1) {
-            evaluation.handshake.0[15] ^= 1;
-        }
-    });
-    fixture.log_in(PASSWORD).0.unwrap();
-    fixture.advance_time(SECOND);
-    let is_unsigned = |it: &Request| matches!(it, Request::Finish(it) if it.signature.is_none());
-    assert_eq!(fixture.list_receivers(is_unsigned), [1]);
-}
-
-#[test]
 fn cancelled_login_leaves_an_entry_only_for_a_wrong_password() {
     let fixture = Fixture::new(5);
     for quarter_count in 1..=8 {
@@ -166,26 +151,6 @@ fn crash_right_after_a_finish_restores_no_entry() {
         (1..=3).for_each(|operator| fixture.start(get_name(operator)));
         assert_eq!(count_entries(&fixture), [0; 5], "seed {seed}");
     }
-}
-
-#[test]
-fn operators_of_an_earlier_release_get_each_proof_once() {
-    let fixture = Fixture::new(7);
-    let is_proof = |request: &Request| matches!(request, Request::ProveAttempts { .. });
-    fixture.intercept(
-        |_, request| delay_if(is_finish(request), NEVER),
-        |_, reply| {
-            if reply.result == Ok(Response::Done) {
-                reply.result = Err(Refusal::InvalidRequest("unknown variant".to_owned()));
-            }
-        },
-    );
-    fixture.log_in(PASSWORD).0.unwrap_err();
-    fixture.advance_time(TIMEOUT);
-    assert_eq!(fixture.list_receivers(is_proof).len(), 5);
-    unblock_requests(&fixture);
-    fixture.log_in(PASSWORD).0.unwrap();
-    assert_eq!(fixture.list_receivers(is_proof).len(), 0);
 }
 
 /// Operator 1 watches the elements, and its accomplice types guesses at the owner's page.
