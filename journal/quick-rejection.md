@@ -15,8 +15,10 @@ Any packet from it, even a hint, restores the long wait. The threat model states
 **The first seconds of a pause stay slow.** Peers report an outage after 10 s. The client now repeats its question every second, to one witness at a time, so a typo ends when the report arrives.
 Over a whole run with a pause of 60 s, the p99 of typos is therefore still about 9 s.
 
-**When to connect.** A rejection without a report still needs a connection to the fifth, or two liars could reject a password whose third honest operator lacks UDP. With a third of the timeout left,
-a run of 20 s that began with the pause had 0.024 connections per operation, of which 0.019 were typos'. The connection now opens with a fifth left.
+**When to connect.** A rejection without a report still needs a connection to the fifth, or two liars could reject a password whose third honest operator lacks UDP. It opens after a third of the timeout.
+
+Opening it with only a fifth left was wrong. It lowered a run of 20 s that began with the pause from 0.024 connections per operation (with a third left) to 0.012. But a language model's review then had
+two liars reject a correct password beside an honest operator whose connection took 2.5 s. So each typo in the first 7 to 10 s of a pause costs one connection.
 
 ## Option not taken: the same report for a change
 

@@ -44,7 +44,7 @@ one liar's hint must not hide an operator whose UDP is blocked.
 ## Costs
 
 - A client whose UDP becomes blocked within 60 s of a datagram needs 3.3 to 6 s for one operation, and needed 0.7 s. A new client still connects after 250 ms.
-- A wrong password beside two stopped operators takes up to 9 s until their peers report them, and took 2 s.
+- A wrong password beside two stopped operators takes up to 5 s until their peers report them, and took 2 s.
 - Whoever replaces every datagram with a shedding hint stops a native client that has no relay.
 
 ## Not built

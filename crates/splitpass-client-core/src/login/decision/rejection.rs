@@ -103,8 +103,9 @@ pub(super) fn select_verdict(
 
 /// Returns when the absent operators get connections, which a verdict needs unless they have an outage.
 ///
-/// Most rejections are typos, and most silent operators are slow or paused. So it is late, unless a
-/// lie is likely or a refused connection could end the wait.
+/// Most rejections are typos, and most silent operators are slow or paused. So it is after a third
+/// of the timeout, unless a lie is likely or a refused connection could end the wait. Any later, and
+/// two liars could reject a password beside an operator with a slow connection.
 pub(in crate::login) fn select_connection_policy(
     state: &State,
     timeout: Duration,
@@ -112,13 +113,15 @@ pub(in crate::login) fn select_connection_policy(
     let Some(rejection) = state.rejection else { return ConnectionPolicy::Quorum };
     let needs_connection =
         |index| has_outage(state, index) && get_outage_time(state, index, rejection).is_none();
-    let last_time = rejection.deadline.saturating_sub(REQUEST_TIMEOUT.max(timeout / 5));
+    let last_time = rejection.deadline.saturating_sub(REQUEST_TIMEOUT.max(timeout / 3));
     ConnectionPolicy::From(if (state.contacted - rejection.members).iter().any(needs_connection) {
         Duration::ZERO
     } else if !rejection.is_consistent || state.requires_all_answers {
         last_time.min(rejection.first_start_time + CONNECTION_DELAY)
     } else {
-        last_time
+        // After a slow search the members' reports get time to arrive.
+        let time = rejection.deadline.saturating_sub(timeout / 3 * 2);
+        last_time.min(time.max(rejection.end_time + CONNECTION_DELAY))
     })
 }
 

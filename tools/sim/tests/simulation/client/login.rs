@@ -141,7 +141,7 @@ fn wrong_password_with_two_stopped_operators_takes_two_seconds_once_the_others_r
     // Until the others report them, they look like slow ones, which get their connections late.
     let (result, duration) = fixture.log_in("wrong");
     assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);
-    assert!(duration < 9 * TIMEOUT / 10, "{duration:?}");
+    assert!(duration < TIMEOUT / 2, "{duration:?}");
     fixture.advance_time(outages::OUTAGE_DURATION - duration);
     let (result, duration) = fixture.log_in("wrong");
     assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);

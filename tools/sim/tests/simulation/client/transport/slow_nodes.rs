@@ -192,6 +192,25 @@ fn two_liars_do_not_reject_the_password_where_udp_to_honest_operators_is_blocked
 }
 
 #[test]
+fn two_liars_do_not_reject_the_password_beside_an_operator_that_has_only_a_slow_connection() {
+    for delay_ms in [1500, 2500] {
+        let fixture = Fixture::new(5);
+        Coalition::new(&fixture, &OperatorIndex::ALL[..2], Behavior::ForeignEnvelope).install();
+        let scheduler = Arc::clone(&fixture.scheduler);
+        fixture.intercept_packets(move |network, it| {
+            let (is_fifth, network) = (it.destination == get_name(5), Arc::clone(network));
+            if is_fifth && it.carrier == Carrier::Datagram {
+                return drop_packet();
+            }
+            let delay = scheduler.sleep(delay_if(is_fifth, delay_ms * MILLISECOND));
+            delay.then(move |()| network.transmit_packet(it)).boxed()
+        });
+        let client = fixture.create_routed_client(Udp::Open, None);
+        assert_eq!(fixture.log_in_with(&client, PASSWORD, None).0.err(), None, "{delay_ms} ms");
+    }
+}
+
+#[test]
 fn wrong_password_is_reported_within_600_ms_and_without_a_connection_in_an_outage() {
     for (operator, has_relay) in iproduct!(1..=5, [false, true]) {
         let fixture = Fixture::new(6);
@@ -214,7 +233,7 @@ fn wrong_password_is_reported_within_600_ms_and_without_a_connection_in_an_outag
 fn wrong_password_opens_no_connection_if_the_outage_is_reported_while_it_waits() {
     let fixture = Fixture::new(7);
     fixture.pause(get_name(1));
-    fixture.advance_time(OUTAGE_DURATION - 5 * SECOND);
+    fixture.advance_time(OUTAGE_DURATION - 4 * SECOND);
     let capture = fixture.capture_packets();
     let (result, duration) = fixture.log_in("wrong");
     assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);
