@@ -46,8 +46,9 @@ spec:
           livenessProbe:
             httpGet: { path: /livez, port: metrics }
             timeoutSeconds: 5
+          # In an overload, connections to the other port wait, which must not remove every pod.
           readinessProbe:
-            httpGet: { path: /healthz, port: https, scheme: HTTPS }
+            httpGet: { path: /readyz, port: metrics }
             periodSeconds: 2
             timeoutSeconds: 5
           # The load balancer stops sending connections meanwhile.

@@ -46,13 +46,15 @@ function defineTests(deployment: Deployment, database: DatabaseName): void {
     assert.equal((await agent.navigate(destination.url)).page?.name, "account");
   });
 
-  it("a login as another user than the hint's gives no code", async () => {
+  it("a login as another user than the hint's gives an error", async () => {
     const [first, second] = [await deployment.createUser(), await deployment.createUser()];
     const { id_token = "" } = await (await deployment.logIn(first)).obtainTokens();
     const agent = new UserAgent(deployment);
     const destination = await agent.authorize({ id_token_hint: id_token });
     const { email, location } = await submitLogin(agent, second.email, destination);
     assert.deepEqual([email, location], [second.email, undefined]);
+    const { url } = await agent.navigate(destination.url);
+    assert.equal(url.searchParams.get("error"), "login_required");
   });
 
   it("a request that exceeds a cookie keeps its state and nonce", async () => {

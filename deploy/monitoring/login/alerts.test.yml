@@ -16,6 +16,7 @@ tests:
       - { series: 'splitpass_login_refusals_total{kind="lookup"}', values: 0+0x40 }
       - { series: 'splitpass_login_messages_total{result="deferred"}', values: 0+1x40 }
       - { series: 'splitpass_login_logout_notices_total{result="failed"}', values: 0+0x40 }
+      - { series: splitpass_login_reload_failed, values: 0+0x40 }
       - { series: 'splitpass_login_job_failures_total{task="expiry"}', values: 0+0x40 }
       - { series: 'splitpass_login_events_total{type="reported_throttled"}', values: 0+1x40 }
     promql_expr_test:
@@ -37,9 +38,10 @@ tests:
       - { series: 'splitpass_login_refusals_total{kind="lookup"}', values: 0+60x40 }
       - { series: 'splitpass_login_messages_total{result="deferred"}', values: 0+10x40 }
       - { series: 'splitpass_login_logout_notices_total{result="failed"}', values: 0+1x40 }
+      - { series: splitpass_login_reload_failed, values: 1+0x40 }
       - { series: 'splitpass_login_job_failures_total{task="expiry"}', values: 0+12x40 }
       - { series: 'splitpass_login_events_total{type="reported_throttled"}', values: 0+20x40 }
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 35m
-        exp_samples: [{ labels: "{}", value: 9 }]
+        exp_samples: [{ labels: "{}", value: 10 }]

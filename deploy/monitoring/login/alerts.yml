@@ -1,4 +1,5 @@
 # Prometheus alerting rules for the login service, scraped under the job name "splitpass-login".
+# ../relay-alerts.yml covers its built-in relay.
 groups:
   - name: splitpass-login
     rules:
@@ -36,6 +37,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "An instance of the login service refuses logins. Add instances, or check its database."
+      - alert: SplitpassLoginReloadFailed
+        expr: splitpass_login_reload_failed == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "The login service refused its changed files, and would not start with them. Its log names the cause."
       - alert: SplitpassLoginMailFailing
         expr: >-
           sum(rate(splitpass_login_messages_total{result!="sent"}[10m]))

@@ -18,14 +18,17 @@ use rustls::{CipherSuite, ServerConfig};
 use splitpass_server::service::{accept_connection, load_certified_key};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use super::Server;
-use super::overload::PROBE_INTERVAL;
 use super::requests::serve_request;
 use crate::config::TlsConfig;
 
+/// For each worker, in one pass through the scheduler's queue. Handshakes thus get only the time that
+/// logins in progress leave, and in an overload the kernel drops further connections at no cost.
+const HANDSHAKES_PER_PASS: usize = 2;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A load balancer must be the one that closes an idle connection. Google's waits for 600 s.
 const PROXY_IDLE_TIMEOUT: Duration = Duration::from_secs(620);
@@ -70,16 +73,17 @@ pub async fn accept_connections(server: Arc<Server>, listener: TcpListener) {
             drop(permit);
         });
     };
-    let accept = async || {
-        while server.service.config.tls.is_some() && !server.overload.admits_handshakes() {
-            sleep(PROBE_INTERVAL).await;
+    let pass_size = HANDSHAKES_PER_PASS * Handle::current().metrics().num_workers();
+    let accept_all = async {
+        for count in (1..=pass_size).cycle() {
+            let (stream, address) = accept_connection(|| listener.accept()).await;
+            start_connection(stream, address);
+            if count == pass_size && server.service.config.tls.is_some() {
+                tokio::task::yield_now().await;
+            }
         }
-        accept_connection(|| listener.accept()).await
     };
-    while let Some((stream, address)) = server.service.shutdown.run_until_cancelled(accept()).await
-    {
-        start_connection(stream, address);
-    }
+    server.service.shutdown.run_until_cancelled(accept_all).await;
     // Closing the listener would reset them.
     let Ok(listener) = listener.into_std() else { return };
     while let Ok((stream, address)) = listener.accept() {

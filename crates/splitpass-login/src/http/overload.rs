@@ -4,10 +4,10 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize};
+use std::sync::atomic::{AtomicI32, AtomicUsize};
 use std::time::{Duration, Instant};
 
-pub const PROBE_INTERVAL: Duration = Duration::from_millis(10);
+const PROBE_INTERVAL: Duration = Duration::from_millis(10);
 /// A login waits in the scheduler's queues about 30 times.
 const MAX_SCHEDULING_DELAY: Duration = Duration::from_millis(5);
 /// For each worker. At full load, these are the requests of about a fifth of a second.
@@ -18,9 +18,6 @@ const HARD_LIMIT_FACTOR: usize = 16;
 const MIN_LEVEL: i32 = -20;
 /// From 0 to 100 the level is the percentage of refused lookups, and above that also of pages.
 const MAX_LEVEL: i32 = 200;
-/// From here on, TLS handshakes wait in the kernel's queue. One costs a third of a login, so those
-/// of refused logins would otherwise take all of the CPU.
-const HANDSHAKE_LEVEL: i32 = 40;
 
 /// The order in which requests are refused.
 #[derive(Clone, Copy)]
@@ -34,7 +31,6 @@ pub enum Priority {
 
 pub struct OverloadControl {
     level: AtomicI32,
-    is_cpu_busy: AtomicBool,
     pending_count: AtomicUsize,
     max_pending_count: usize,
 }
@@ -84,10 +80,6 @@ impl OverloadControl {
             && self.get_pending_count() < HARD_LIMIT_FACTOR * self.max_pending_count
     }
 
-    pub fn admits_handshakes(&self) -> bool {
-        !self.is_cpu_busy.load(Relaxed) || self.level.load(Relaxed) < HANDSHAKE_LEVEL
-    }
-
     pub fn track_request(self: &Arc<Self>) -> PendingRequest {
         self.pending_count.fetch_add(1, Relaxed);
         PendingRequest(Arc::clone(self))
@@ -100,14 +92,12 @@ impl OverloadControl {
     fn new(worker_count: usize) -> Self {
         Self {
             level: AtomicI32::new(MIN_LEVEL),
-            is_cpu_busy: AtomicBool::new(false),
             pending_count: AtomicUsize::new(0),
             max_pending_count: worker_count * MAX_PENDING_COUNT,
         }
     }
 
     fn record_probe(&self, delay: Duration) {
-        self.is_cpu_busy.store(delay > MAX_SCHEDULING_DELAY, Relaxed);
         // One pause of the process is no overload, however long it is.
         let step = match delay.div_duration_f32(MAX_SCHEDULING_DELAY) {
             ratio if ratio > 1.0 => (2.0 * ratio).min(10.0) as i32,
@@ -148,9 +138,7 @@ mod tests {
             list_admissions(&control)
         };
         assert_eq!(record_probes(1, 60_000), [ALL; 3]);
-        assert!(control.admits_handshakes());
         assert_eq!(record_probes(30, 6), [SOME, ALL, ALL]);
-        assert!(!control.admits_handshakes());
         assert_eq!(record_probes(50, 6), [NONE, SOME, ALL]);
         assert_eq!(record_probes(50, 6), [NONE, NONE, ALL]);
         assert_eq!(record_probes(200, 1), [ALL; 3]);
@@ -163,7 +151,6 @@ mod tests {
             (0..=MAX_PENDING_COUNT).map(|_| control.track_request()).collect();
         (0..60).for_each(|_| control.record_probe(Duration::ZERO));
         assert_eq!(list_admissions(&control), [NONE, ALL, ALL]);
-        assert!(control.admits_handshakes());
         requests.resize_with(HARD_LIMIT_FACTOR * MAX_PENDING_COUNT, || control.track_request());
         assert_eq!(list_admissions(&control), [NONE; 3]);
         drop(requests);

@@ -37,6 +37,8 @@ use crate::service::Service;
 const MAX_CONNECTION_COUNT: u64 = 200_000;
 /// What a client can make one connection occupy: TLS records, a partial request and socket buffers.
 const CONNECTION_BYTES: u64 = 128 << 10;
+/// For each worker, which serves these within a second.
+const TLS_BACKLOG: i32 = 256;
 const MONITORING_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Server {
@@ -87,10 +89,10 @@ impl Server {
             tasks: TaskTracker::new(),
             service: Arc::clone(service),
         });
-        let listener =
-            open_listener(&config.host, config.port.get()).await.context("host and port")?;
+        let listener = open_listener(&config.host, config.port.get(), config.tls.is_some()).await;
+        let listener = listener.context("host and port")?;
         if let Some(port) = config.metrics_port {
-            let listener = open_listener(&config.metrics_host, port.get()).await;
+            let listener = open_listener(&config.metrics_host, port.get(), false).await;
             let listener = listener.context("metricsHost and metricsPort")?;
             tokio::spawn(serve_monitoring(Arc::clone(&server), listener, MONITORING_TIMEOUT));
         }
@@ -159,9 +161,14 @@ async fn check_health(State(service): State<Arc<Service>>) -> Result<&'static st
     Ok("ok\n")
 }
 
-async fn open_listener(host: &str, port: u16) -> anyhow::Result<TcpListener> {
+async fn open_listener(host: &str, port: u16, has_tls: bool) -> anyhow::Result<TcpListener> {
     let addresses = splitpass_resolver::resolve_host(host, port).await?;
     let address: &SocketAddr =
         addresses.first().with_context(|| format!("{host} has no address"))?;
-    Ok(TcpListener::from_std(bind_listener(*address)?)?)
+    let listener = bind_listener(*address)?;
+    if has_tls {
+        let worker_count = tokio::runtime::Handle::current().metrics().num_workers() as i32;
+        rustix::net::listen(&listener, TLS_BACKLOG * worker_count)?;
+    }
+    Ok(TcpListener::from_std(listener)?)
 }

@@ -158,7 +158,7 @@ async fn try_authorize(
         Ok(Some(session)) => Ok(issue_code(service, request, &session)),
         Ok(None) if request.is_silent => Err(LoginRequired.describe("the user must log in")),
         Ok(None) => return None,
-        Err(error) => Err(error.into()),
+        Err(error) => Err(error),
     };
     Some(respond(service, &request.target, result))
 }
@@ -167,8 +167,11 @@ async fn find_accepted_session(
     service: &Service,
     browser: &Browser,
     request: &AuthorizationRequest,
-) -> Result<Option<Session>, ApiError> {
+) -> Result<Option<Session>> {
     let session = find_unconfirmed_session(service, browser).await?;
+    // OpenID Connect Core, section 3.1.2.1.
+    let is_declined = session.as_ref().is_some_and(|it| request.is_declined_by(describe_login(it)));
+    LoginRequired.require(!is_declined, "the user is not that of id_token_hint")?;
     let Some(session) = session.filter(|it| request.accepts_login(describe_login(it))) else {
         return Ok(None);
     };

@@ -19,19 +19,20 @@ const MIN_FETCH_INTERVAL: Duration = Duration::from_secs(1);
 const FETCH_TIMEOUT: Duration = Duration::from_millis(2500);
 
 /// By client ID.
-pub struct KeySetCache(HashMap<String, Mutex<Option<Entry>>>);
+pub struct KeySetCache(HashMap<String, Entry>);
 
+#[derive(Default)]
 struct Entry {
-    /// `None` after a failure.
-    keys: Option<Arc<KeySet>>,
-    fetch_time: Instant,
-    attempt_time: Instant,
+    /// With the time of their fetch.
+    keys: parking_lot::Mutex<Option<(Arc<KeySet>, Instant)>>,
+    /// When the last fetch ended. Only requests without a cached key wait for it.
+    attempt_time: Mutex<Option<Instant>>,
 }
 
 impl KeySetCache {
     pub fn new(clients: &Clients) -> Self {
         let clients = clients.iter().filter(|client| client.jwks_uri.is_some());
-        Self(clients.map(|client| (client.id.clone(), Mutex::default())).collect())
+        Self(clients.map(|client| (client.id.clone(), Entry::default())).collect())
     }
 
     /// Returns `None` if `client` has no `jwks_uri`.
@@ -44,30 +45,30 @@ impl KeySetCache {
         let Some((url, entry)) = client.jwks_uri.as_ref().zip(self.0.get(&client.id)) else {
             return Ok(None);
         };
-        let mut entry = entry.lock().await;
-        let mut keys = entry.as_ref().and_then(Entry::get_unexpired_keys);
-        let has_key = keys.as_ref().is_some_and(|it| it.list_candidates(key_id).next().is_some());
-        if !has_key
-            && entry.as_ref().is_none_or(|it| it.attempt_time.elapsed() > MIN_FETCH_INTERVAL)
-        {
-            let mut fetch_time = entry.as_ref().map_or_else(Instant::now, |it| it.fetch_time);
+        let has_key = |keys: &Arc<KeySet>| keys.list_candidates(key_id).next().is_some();
+        if let Some(keys) = entry.get_unexpired_keys().filter(has_key) {
+            return Ok(Some(keys));
+        }
+        let mut attempt_time = entry.attempt_time.lock().await;
+        if attempt_time.is_none_or(|time| time.elapsed() > MIN_FETCH_INTERVAL) {
             match fetch_keys(http_client, url).await {
-                Ok(new_keys) => (keys, fetch_time) = (Some(Arc::new(new_keys)), Instant::now()),
+                Ok(keys) => *entry.keys.lock() = Some((Arc::new(keys), Instant::now())),
                 Err(error) => {
                     let error = format!("{error:#}");
                     tracing::warn!(client = client.id, error, "cannot fetch jwks_uri");
                 }
             }
-            *entry = Some(Entry { keys: keys.clone(), fetch_time, attempt_time: Instant::now() });
+            *attempt_time = Some(Instant::now());
         }
-        let code = OAuthCode::TemporarilyUnavailable;
+        let (keys, code) = (entry.get_unexpired_keys(), OAuthCode::TemporarilyUnavailable);
         keys.map(Some).ok_or_else(|| code.describe("the client's jwks_uri does not answer"))
     }
 }
 
 impl Entry {
     fn get_unexpired_keys(&self) -> Option<Arc<KeySet>> {
-        self.keys.clone().filter(|_| self.fetch_time.elapsed() < KEY_SET_LIFETIME)
+        let (keys, fetch_time) = self.keys.lock().clone()?;
+        (fetch_time.elapsed() < KEY_SET_LIFETIME).then_some(keys)
     }
 }
 

@@ -4,7 +4,7 @@
 use std::time::{Duration, Instant};
 
 use const_format::concatcp;
-use futures::future::try_join_all;
+use futures::future::join_all;
 use tokio::sync::Mutex;
 
 use crate::accounts::{SESSION_COLUMNS, SESSION_CONDITION, Session, is_password_current};
@@ -70,7 +70,8 @@ async fn check_batch(service: &Service, cursor: &mut Cursor) -> anyhow::Result<(
         let values = params![ids, client_ids, get_time_ms()];
         let rows = database.query(LIST_NOTIFIED_SESSIONS, values).await?;
         let checks = rows.iter().map(|row| check_session(service, row));
-        try_join_all(checks).await.map_err(ApiError::into_anyhow)?;
+        let result: Result<(), _> = join_all(checks).await.into_iter().collect();
+        result.map_err(ApiError::into_anyhow)?;
     }
     Ok(())
 }

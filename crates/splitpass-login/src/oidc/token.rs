@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use http::header::WWW_AUTHENTICATE;
+use http::header::{PRAGMA, WWW_AUTHENTICATE};
 use http::{HeaderMap, HeaderValue};
 use serde::Serialize;
 
@@ -77,7 +77,7 @@ pub async fn issue_tokens(
         };
         request.build_response(issuance, proof.as_ref())
     };
-    add_challenge(result.await, &headers)
+    add_headers(result.await, &headers)
 }
 
 /// Ends all tokens of one authorization. An unknown token is no error.
@@ -101,7 +101,7 @@ pub async fn revoke_token(
         }
         Ok(Response::default())
     };
-    add_challenge(result.await, &headers)
+    add_headers(result.await, &headers)
 }
 
 /// Returns the contents of an unexpired access token, whose grant may have ended.
@@ -120,10 +120,11 @@ async fn open_refresh_token(service: &Service, text: &str) -> Result<Option<Refr
     })
 }
 
-/// RFC 6749, section 5.2.
-fn add_challenge(result: Result<Response>, headers: &HeaderMap) -> Response {
+/// RFC 6749, sections 5.1 and 5.2.
+fn add_headers(result: Result<Response>, headers: &HeaderMap) -> Response {
     let is_refused = result.as_ref().is_err_and(|error| error.code == InvalidClient);
     let mut response = result.into_response();
+    response.headers_mut().insert(PRAGMA, HeaderValue::from_static("no-cache"));
     if is_refused && headers.contains_key("authorization") {
         let challenge = HeaderValue::from_static(r#"Basic realm="clients""#);
         response.headers_mut().insert(WWW_AUTHENTICATE, challenge);

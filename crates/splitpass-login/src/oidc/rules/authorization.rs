@@ -185,6 +185,12 @@ impl AuthorizationRequest {
             && self.required_subject.as_ref().is_none_or(|subject| subject == login.subject)
     }
 
+    /// Returns whether the user has answered the request by logging in as another than the hint's.
+    pub fn is_declined_by(&self, login: Login) -> bool {
+        login.time > self.expiry_time - REQUEST_LIFETIME_MS
+            && self.required_subject.as_ref().is_some_and(|subject| subject != login.subject)
+    }
+
     /// `login` must be accepted and confirmed, and `entropy` secret and new.
     pub fn create_code(&self, login: Login, entropy: [u8; 16], now: i64) -> AuthorizationCode {
         AuthorizationCode {

@@ -27,8 +27,8 @@ pub struct Scopes(u8);
 /// What one authorization request has given a client. Each of its codes and tokens has a copy.
 #[derive(BorshDeserialize, BorshSerialize, Clone)]
 pub struct Grant {
-    /// The database holds only [`Self::derive_id`], so its reader cannot build a token even with
-    /// the service's keys.
+    /// The database holds only [`Self::derive_id`], so its reader cannot build a refresh token
+    /// even with `lookupKey`, which never changes.
     pub secret: String,
     pub client_id: String,
     pub scopes: Scopes,

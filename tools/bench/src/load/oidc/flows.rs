@@ -32,7 +32,7 @@ use crate::{AccountSet, Shard};
 const MAX_LOGIN_COUNT: usize = 100_000;
 
 /// An application's pool is bounded. Otherwise each waiting request would open a connection.
-const MAX_APPLICATION_REQUEST_COUNT: usize = 256;
+const MAX_APPLICATION_REQUEST_COUNT: usize = 768;
 /// How long the service may take to recover from an earlier run's overload.
 const PREPARATION_TIMEOUT: Duration = Duration::from_secs(10);
 
