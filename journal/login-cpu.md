@@ -1,0 +1,57 @@
+# The login service's CPU time
+
+## Problem
+
+The Node.js server took 20 ms for a login. The targets, with the built-in relay and a new TLS connection, are 0.8 ms with ES256 and 1.1 ms with RS256,
+0.2 ms for a refresh and 0.08 ms for a userinfo call. **Only the refresh meets its target on the machines at hand.**
+
+## Measurements
+
+`scripts/measure-login` ran on otherwise idle virtual machines with 32 AMD EPYC cores, on loopback, with 20,000 accounts and samples of 8 s. Each cell has three runs,
+in milliseconds of the service's CPU time for each successful operation. A star marks a run in which the service refused logins, whose cost is included.
+
+| | First version, one core | With all changes below, one core | The same, four cores |
+|---|---|---|---|
+| Login, ES256 | 2.12\*, 1.57\*, 1.57\* at 700/s | 1.68\*, 1.56, 1.41 at 550/s | 1.90\*, 1.37, 1.42 at 2,000/s |
+| Login, RS256 | 3.57\*, 2.06\*, 2.22\* | 2.51\*, 2.17\*, 2.73\* | 16.3\*, 2.46\*, 2.10\* |
+| Refresh, ES256 | 0.206, 0.173 at 4,000/s | 0.159, 0.161, 0.142 | 0.174, 0.182, 0.172 at 14,000/s |
+| Userinfo | 0.146, 0.100 at 8,000/s | 0.097, 0.110, 0.093 | 0.210, 0.120, 0.111 at up to 19,000/s |
+| PostgreSQL, per ES256 login | 0.63, 0.60, 0.57 | 0.81, 0.80, 0.72 | 0.37, 0.28, 0.29 |
+
+In each first run, the host withheld much of the machine's time. The columns are from two machines, and the differences between them are within that noise.
+OpenSSL took 0.70 to 0.88 ms there for an RSA signature, and the prototype 0.34 ms more for RS256 than for ES256 on its machine, so part of the miss is the machine.
+Tokens older than 3 s need a session check, which 30% of the calls had in one such run.
+
+## Where a login's time goes
+
+From a profile with call graphs, of the first version at 220 logins a second on one core of a busy machine:
+
+| Part | Share |
+|---|---|
+| Handlers: the token's verification 5%, the ID token's signature 2%, the challenge's key 2% | 23% |
+| HTTP/2 connections, of which writes are 6% | 18% |
+| The TLS handshake, with X25519MLKEM768 | 12% |
+| PostgreSQL's connections and the batchers | 11% |
+| The relay's link thread | 11% |
+| Waiting in `epoll` | 8% |
+| The application's HTTP/1.1 connection | 3% |
+| The log's and the overload probe's threads | 2% |
+
+The kernel is 36% across those. A login has about 10 writes to TCP sockets and 6 sends of datagrams, and on loopback each includes the receiver's side of the
+stack. No function outside the kernel has more than 3%.
+
+## Changes
+
+They were measured only together: batches 10 ms apart instead of 3, the `production` profile, no task of its own for a handler, two layers of middleware fewer
+for applications, one write for the log's lines of 5 ms, and session checks without a detour through JSON.
+
+## Wrong guesses
+
+- I took the first 3 ms, on a machine with a load average of 90, for cold caches at a low rate. An idle machine halved it, and saturation gained nothing more.
+- I expected large futures to explain the 3% in `memmove`. No caller had more than 0.13%.
+- The prototype's 0.42 ms had four requests and no relay, where this has six requests and ten packets to the operators.
+
+## What stands in the way
+
+The profile is flat. What is left are round trips: the relay's two requests, HTTP/2's separate writes for its settings, and one query for each of four steps.
+Holding back the settings until the first response would save about 1.5%, and was not built.
