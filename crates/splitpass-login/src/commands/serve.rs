@@ -15,7 +15,6 @@ use crate::{accounts, oidc};
 
 /// Serves until SIGTERM or SIGINT, and reloads on SIGHUP.
 pub async fn serve(config: Config, config_path: &Path) -> anyhow::Result<()> {
-    splitpass_allocator::disable_huge_pages();
     // A reload during a long migration must not end the process, but a stop may.
     let mut hangup = signal(SignalKind::hangup())?;
     let service = Service::open(config).await?;
