@@ -22,6 +22,7 @@ use tokio::net::TcpStream;
 
 /// After it, a connection tries the next instance.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_ATTEMPT_COUNT: u32 = 4;
 
 /// Creates the pools of browsers and applications.
 pub(super) struct PoolFactory {
@@ -74,10 +75,27 @@ impl PoolFactory {
 }
 
 impl Pool {
+    /// As a browser does, it repeats only a request that an HTTP/2 server has not begun to process.
     pub(super) async fn send(&self, request: Request<Full<Bytes>>) -> Result<Response<Bytes>> {
-        let (head, body) = self.0.request(request).await?.into_parts();
+        let mut attempt_count = 1;
+        let (head, body) = loop {
+            match self.0.request(request.clone()).await.map_err(anyhow::Error::from) {
+                Err(error) if is_unprocessed(&error) && attempt_count < MAX_ATTEMPT_COUNT => {
+                    attempt_count += 1;
+                    // The pool learns from the connection's task that it has closed.
+                    tokio::time::sleep(Duration::from_millis(1 << attempt_count)).await;
+                }
+                result => break result?.into_parts(),
+            }
+        };
         Ok(Response::from_parts(head, body.collect().await?.to_bytes()))
     }
+}
+
+/// Returns whether `error` is a graceful GOAWAY below the request's stream (RFC 9113, section 8.7).
+fn is_unprocessed(error: &anyhow::Error) -> bool {
+    let mut causes = error.chain().filter_map(|cause| cause.downcast_ref::<h2::Error>());
+    causes.any(|it| it.is_go_away() && it.is_remote() && it.reason() == Some(h2::Reason::NO_ERROR))
 }
 
 /// The page's requests to the relay share its connection.
