@@ -20,6 +20,8 @@ use splitpass_client_core::{CarrierError, Carriers, PlatformFuture};
 use splitpass_sim::hooks::PlatformHooks;
 use tokio::net::TcpStream;
 
+use super::socket::{ClosedBeforeWrite, Socket};
+
 /// After it, a connection tries the next instance.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_ATTEMPT_COUNT: u32 = 4;
@@ -36,7 +38,11 @@ pub(super) struct Pool(Client<HttpsConnector<Balancer>, Full<Bytes>>);
 
 /// Stands for the DNS records of the instances.
 #[derive(Clone)]
-struct Balancer(Arc<[SocketAddr]>);
+struct Balancer {
+    addresses: Arc<[SocketAddr]>,
+    /// See [`Socket::checks_closure`].
+    checks_closure: bool,
+}
 
 impl PoolFactory {
     pub(super) fn new(addresses: Vec<SocketAddr>, ca_path: Option<&Path>) -> Result<Self> {
@@ -55,12 +61,14 @@ impl PoolFactory {
         tls.resumption = rustls::client::Resumption::disabled();
         let create_builder =
             || HttpsConnectorBuilder::new().with_tls_config(tls.clone()).https_or_http();
-        let balancer = Balancer(addresses.into());
+        let balancer = Balancer { addresses: addresses.into(), checks_closure: false };
         Ok(Self {
             browser_connector: create_builder()
                 .enable_all_versions()
                 .wrap_connector(balancer.clone()),
-            application_connector: create_builder().enable_http1().wrap_connector(balancer),
+            application_connector: create_builder()
+                .enable_http1()
+                .wrap_connector(Balancer { checks_closure: true, ..balancer }),
         })
     }
 
@@ -75,7 +83,7 @@ impl PoolFactory {
 }
 
 impl Pool {
-    /// As a browser does, it repeats only a request that an HTTP/2 server has not begun to process.
+    /// It repeats only a request that the server cannot have begun to process.
     pub(super) async fn send(&self, request: Request<Full<Bytes>>) -> Result<Response<Bytes>> {
         let mut attempt_count = 1;
         let (head, body) = loop {
@@ -92,10 +100,17 @@ impl Pool {
     }
 }
 
-/// Returns whether `error` is a graceful GOAWAY below the request's stream (RFC 9113, section 8.7).
+/// Returns whether `error` is a graceful GOAWAY below the request's stream (RFC 9113, section 8.7),
+/// or prevented the request's write.
 fn is_unprocessed(error: &anyhow::Error) -> bool {
-    let mut causes = error.chain().filter_map(|cause| cause.downcast_ref::<h2::Error>());
-    causes.any(|it| it.is_go_away() && it.is_remote() && it.reason() == Some(h2::Reason::NO_ERROR))
+    let is_graceful = |it: &h2::Error| {
+        it.is_go_away() && it.is_remote() && it.reason() == Some(h2::Reason::NO_ERROR)
+    };
+    let is_unsent =
+        |it: &std::io::Error| it.get_ref().is_some_and(|it| it.is::<ClosedBeforeWrite>());
+    error.chain().any(|cause| {
+        cause.downcast_ref().is_some_and(is_graceful) || cause.downcast_ref().is_some_and(is_unsent)
+    })
 }
 
 /// The page's requests to the relay share its connection.
@@ -124,7 +139,7 @@ impl Carriers for Pool {
 }
 
 impl tower::Service<Uri> for Balancer {
-    type Response = TokioIo<TcpStream>;
+    type Response = TokioIo<Socket>;
     type Error = std::io::Error;
     type Future = BoxFuture<'static, std::io::Result<Self::Response>>;
 
@@ -133,8 +148,10 @@ impl tower::Service<Uri> for Balancer {
     }
 
     fn call(&mut self, _: Uri) -> Self::Future {
-        let mut addresses = self.0.to_vec();
+        let (mut addresses, checks_closure) = (self.addresses.to_vec(), self.checks_closure);
         addresses.shuffle(&mut rand::rng());
+        // One instance can return, and the next one stop, between two attempts.
+        addresses.extend_from_within(..);
         Box::pin(async move {
             let last_address = addresses.pop().ok_or(std::io::ErrorKind::AddrNotAvailable)?;
             let stream = 'connection: {
@@ -150,7 +167,7 @@ impl tower::Service<Uri> for Balancer {
             stream.set_nodelay(true)?;
             // Closed connections would otherwise use up the generator's ports within seconds.
             stream.set_zero_linger()?;
-            Ok(TokioIo::new(stream))
+            Ok(TokioIo::new(Socket { stream, checks_closure }))
         })
     }
 }

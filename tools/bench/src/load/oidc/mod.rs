@@ -3,6 +3,7 @@
 mod flows;
 mod http;
 mod id_tokens;
+mod socket;
 mod users;
 
 use std::net::SocketAddr;
