@@ -29,6 +29,8 @@ use crate::config::TlsConfig;
 /// For each worker, in one pass through the scheduler's queue. Handshakes thus get only the time that
 /// logins in progress leave, and in an overload the kernel drops further connections at no cost.
 const HANDSHAKES_PER_PASS: usize = 2;
+/// Without it, the handshakes of refused logins would keep the workers busy, and the refusals on.
+const OVERLOAD_PASS_INTERVAL: Duration = Duration::from_millis(20);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A load balancer must be the one that closes an idle connection. Google's waits for 600 s.
 const PROXY_IDLE_TIMEOUT: Duration = Duration::from_secs(620);
@@ -79,7 +81,10 @@ pub async fn accept_connections(server: Arc<Server>, listener: TcpListener) {
             let (stream, address) = accept_connection(|| listener.accept()).await;
             start_connection(stream, address);
             if count == pass_size && server.service.config.tls.is_some() {
-                tokio::task::yield_now().await;
+                match server.overload.is_near_limit() {
+                    true => sleep(OVERLOAD_PASS_INTERVAL).await,
+                    false => tokio::task::yield_now().await,
+                }
             }
         }
     };

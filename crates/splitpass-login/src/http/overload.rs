@@ -80,6 +80,11 @@ impl OverloadControl {
             && self.get_pending_count() < HARD_LIMIT_FACTOR * self.max_pending_count
     }
 
+    /// Becomes true before any request is refused.
+    pub fn is_near_limit(&self) -> bool {
+        self.level.load(Relaxed) > MIN_LEVEL / 2
+    }
+
     pub fn track_request(self: &Arc<Self>) -> PendingRequest {
         self.pending_count.fetch_add(1, Relaxed);
         PendingRequest(Arc::clone(self))
