@@ -73,3 +73,24 @@ Wrong guesses and what remains:
   reported violations of linearizability. I could examine one, and six more from later starved runs. All were timeouts of a correct password, which the checker
   had treated as rejections. It now reports those under availability.
 - My first version of that change gave copies to code that identifies an operation by its address, and lost one violation of 1,364. No test noticed; a comparison of both checkers on twelve histories did.
+
+## From 30 minutes to 17
+
+`cargo-deny` maps the registry's index files, and died of SIGBUS when a concurrent `cargo install` rewrote one. It is now installed with the other tools, and
+runs after every job that installs a crate. I did not reproduce the race.
+
+The real-time suites ran one after another on mostly idle cores. Now one runs for every eight cores, the longest first, and `chaos` still waits for the
+Rust process tests. The simulator starts when its own build ends. The login suite [runs its files in parallel](login-test-suite.md). No test, seed or check was dropped.
+
+One run on 32 cores, with no tools installed but a filled Cargo registry, took 1,017 s. Five of its jobs failed, and two of those (`injected-faults` and `packages`) at once.
+
+| Job | Wall time, s | CPU time, s |
+|---|---|---|
+| `fuzz`, nearly all of it the instrumented build | 786 | 4,800 |
+| `bindings-build` | 609 | 1,200 |
+| `simulator`, 6,400 seeds | 603 | 7,600 |
+| `lint`; `build-tests` | 364; 197 | 1,200; 2,600 |
+| The whole real-time stage | 226 | 2,100 |
+| `sdk`; `login`; `rust-real-time` | 193; 150; 111 | 430; 1,070; 680 |
+
+So the first stage is bound by the cores, and by the fuzzer's build at its end. Sharing build trees would gain little, because their profiles and features differ.

@@ -8,3 +8,93 @@ its nodes is slower than the others.
 1. One sixth of the peak on five nodes of 4 vCPUs: does `splitpass-bench run` work on separate machines, and what does a login cost a node, a relay and a
    generator there? That sizes the full run.
 2. Does the peak hold on 24 vCPUs per operator with the nearest one paused, by datagram and through relays, and with two starved nodes in one range?
+
+## Method
+
+`peak.toml` with default clients: 40 million accounts, 30,000 logins/s, 500 changes/s, a botnet and minimal Argon2. Each operator has six machines, and there
+are 48 generators and 16 relays, all with 4 vCPUs and IFMA. Their network runs in user space on the same cores, with an MTU of 1,500. Loss is 0.05% to
+clients, and 0.02% between operators, which are 15 to 100 ms apart. Operator 1 is the one that is paused.
+
+| Round trip to operator, ms | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Region a | 8 | 20 | 35 | 50 | 110 |
+| Region b | 12 | 15 | 30 | 55 | 100 |
+| Region c | 20 | 53 | 25 | 40 | 80 |
+
+The limit is two round trips to the third-nearest running operator and two syncs: a p50 of 73 ms and a p99 of 83, or 108 and 114 in the pause.
+**Cluster A had quiet hosts, and cluster B busy ones.** In the pause of the long run, a node lost 0.20 cores to steal at the median and 1.25 at worst on A, and
+0.71 and 2.30 on B. The collapse had 0.5 and 2.7, with a third more cores. No run had a wrong result, a lost write or more than 9 guesses at an account.
+
+## Runs
+
+Each row is one run, and all that started their load are here. Times are in ms, and cover a warm-up at a lower rate too.
+
+| Machines, commit | Run | Succeeded | p50 | p99 | p99 in the pause | Worst 5 s | Connections per operation |
+|---|---|---|---|---|---|---|---|
+| 32 vCPUs, a1e78021 | The collapse | 45% | infinite | infinite | infinite | infinite | 5.9 |
+| A sixth, 031d4b9d | 70 s, paused for 30 | all | 103 | 153 | 173 | 180 | 0.084 |
+| | 50 s through three relays | all | 131 | 211 | 219 | 242 | 1.03 |
+| | 5,000, 7,500, 10,000 and 12,500/s; no pause | all, all, 85%, 71% | | 112, 247, infinite | | | up to 0.9 |
+| A, 8b33622d | **180 s, paused for 60** | **all 5,500,000** | 105 | **242** | **283** | 456 | 0.001 |
+| | The same, for the 31 generators that did not lag | all | 101 | 233 | 262 | 438 | |
+| | 45 s, with `worker_threads = 2` | all | 126 | 267 | 272 | 301 | 0.004 |
+| A, 6a2f9a4d | Two nodes of one range starved for 25 s of the pause | 96.1% | 128 | infinite | infinite | infinite | 0.12 |
+| A, 3ec06e46 | 70 s through relays | 99.69% | 156 | 6,873 | 8,716 | 10,012 | 1.10 |
+| B, 67573235 | **180 s, paused for 60** | **98.1%** | 191 | infinite | infinite | infinite | 0.062 |
+| | The same, for the 13 generators that did not lag | 98.1% | 180 | infinite | infinite | infinite | |
+| | 60 s through relays | 94.9% | 326 | infinite | infinite | infinite | 1.43 |
+| | Two nodes of one range starved | 92.3% | 219 | infinite | infinite | infinite | 0.26 |
+| B, alternating 3ec06e46 and 67573235 | 36 s; success in the pause | 91.0, 99.97, 96.1, 94.5% | | | infinite, 513, infinite, infinite | | 0.27, 0.02, 0.17, 0.16 |
+
+The targets are 99.99%, a p99 of 220 and 300 in every 5 s. **At full size only the first was met, on A and by datagram.**
+The preload took 198 s on A and 482 s on B, with 27 generators, where it had taken 835.
+
+## Where the time goes
+
+These cover the pause of the two long runs. The columns are the median machine, the 90th percentile and the worst. Request times are histogram bounds. The
+worst rows of a node's times belong to the paused operator, and are left out.
+
+| Phase | A: half | 90% | Last | B: half | 90% | Last |
+|---|---|---|---|---|---|---|
+| A generator's part of the preload, s | 175 | 190 | 198 | 415 | 477 | 482 |
+| A start in a node: p50; p99, ms | 5; 20 | 10; 50 | | 20; 100 | 50; 1,000 | |
+| A finish in a node: p50; p99, ms | 5; 20 | 10; 50 | | 20; 50 | 50; 200 | |
+| One sync, mean ms | 1.1 | 1.9 | | 2.2 | 10 | |
+| Highest queueing delay, ms | 2 | 153 | 228 | 52 | 193 | 400 |
+| Shed or stale packets, % | 0 | 3.7 | | 10 | 60 | |
+| Steal, cores | 0.20 | 0.58 | 1.25 | 0.71 | 1.64 | 2.30 |
+| A whole login's p99, by generator, ms | 262 | 295 | 465 | infinite | infinite | infinite |
+
+| The median node's machine | A: cores | us per login | B: cores | us per login | The collapse's cluster, us |
+|---|---|---|---|---|---|
+| Computing in the node (limit 66 to 84 us) | 1.13 | 225 | 1.44 | 288 | 700 |
+| of which the workers | 0.88 | 175 | 1.15 | 231 | 570 |
+| Sending and receiving, in the machine's network | 1.08 | 216 | 1.10 | 219 | about 400 |
+| Waiting for the disk, about a quarter busy | 0.07 | | 0.05 | | |
+| Waiting for the host | 0.20 | | 0.71 | | |
+| Idle | 1.29 | | 0.74 | | |
+
+On A the receiver took 13 us, the log 17, checkpoints 6 and the scrub 6, which was still passing over the preload. A node wrote 24 MB/s. A generator spent
+1,680 us per login, and its network 1,070. A relay spent 610 and its network 720; behind relays a node's network took only 77.
+
+## Why the last were last
+
+- **By datagram: slower machines.** With operator 1 paused, a login needs operators 2, 3 and 4 to stay near the limit. On A one node of operator 4 shed 5% of
+  its packets, and its range had a p99 of 389 ms in the pause; the best three had 211 to 215. A node of this size carries about 8,800 logins/s, so one that
+  is half as fast cannot carry its 5,000. On B half of the nodes shed over 10%. The two ranges that lost most logins each had two such nodes beside the
+  paused one, and so no quorum. Only moving partitions or more machines can help there.
+- **A range without a quorum still multiplies its traffic.** With two starved nodes it served 23% on A, and each of those machines spent two cores on packets.
+  It recovered in 11 s, against a target of 3. After the clients' and nodes' next changes it served 10% on B, where one of the two also lost 2.3 cores to steal,
+  and had not recovered 25 s later. The whole run then had 0.4 connections and 17 datagrams per operation, so that range had several times its healthy 10.
+  On A, 755 correct logins were throttled, and 3,032 on B.
+- **Through relays: slower relays.** On A two regions served every login with a p99 under 300 ms. In the third, one relay lost 1.3 cores to steal, and the
+  generator's balancer kept sending it its ranges. The balancer now bounds each relay's load. B's run cannot show that gain, because several relays were slow at once.
+- **Changes and typos wait by design.** A change takes 3.8 s at p99 beside a paused operator, for its lease. A typo takes up to 10 s until the peers report the
+  outage.
+
+## Wrong guesses
+
+- The run at a sixth met every target, and I expected the full size to. Thirty machines have a slowest one that five do not.
+- I suspected the newer commit when B was worse. The alternating runs show no regression, and two pairs cannot show a gain.
+- Runnable workers waited 0.9 cores for a core on machines with 1.3 idle. Two workers instead of the default did not lower the p99 in the pause by more than the noise (272 against 283).
+  The runs with three and four failed to start, through a fault in the barrier that is now fixed.
