@@ -55,3 +55,34 @@ another's file:
 | backup/09, nodefix-02 | [bug-storage-09-full-disk-sigbus.md](bug-storage-09-full-disk-sigbus.md) |
 | webdemo/4 | [bug-webdemo-03-logout-loses.md](bug-webdemo-03-logout-loses.md) |
 | webdemo/6 | [bug-webdemo-05-false-statements.md](bug-webdemo-05-false-statements.md) |
+
+## Decisions since 0.4.1
+
+- [Keeping a flood's attempts](attempt-runs.md)
+- [One synchronous call per batch of logins](batch-pipeline.md)
+- [How a client fetches the updates of `cluster.json`](cluster-json-pages.md)
+- [Reading datagrams just before a commit](commit-cadence.md)
+- [A scrub whose cost follows the changes](incremental-scrub.md)
+- [Making the load model collapse](load-model-collapse.md)
+- [The login service's CPU time](login-cpu.md)
+- [The login service's database](login-database.md)
+- [JSON Web Signatures without a JOSE crate](login-jose.md)
+- [The login service in an overload](login-overload.md)
+- [The login page's round trips and download](login-page-latency.md)
+- [The login service seals its OpenID Connect state](login-sealed-state.md)
+- [A login is one insert](login-sessions.md)
+- [Testing the login service from outside, and in parallel](login-test-suite.md)
+- [Tables that fit the memory limit](memory-limit.md)
+- [Refusing outdated peers](outdated-peers.md)
+- [Verifying a page once, and looking up no absent row](page-cache.md)
+- [The peak on separate machines, after the collapse](peak-on-separate-machines.md)
+- [Reporting a wrong password beside a paused operator](quick-rejection.md)
+- [A threshold of rank](rank-threshold.md)
+- [A relay under a memory limit](relay-memory.md)
+- [A relay's packets at full size](relay-packets.md)
+- [Running a workload on many hosts](runs-on-many-hosts.md)
+- [The cost of a session check and of a password change](session-checks-and-changes.md)
+- [When a client connects to a silent node](slow-nodes-and-connections.md)
+- [Where the time goes](where-the-time-goes.md)
+- [The client's side of a write in two datagrams](write-halves-in-the-client.md)
+- [A write in two datagrams, and `cluster.json` in pages](write-in-two-datagrams.md)
