@@ -21,128 +21,72 @@ import { type Destination, UserAgent } from "./support/user-agent.js";
 
 function defineTests(deployment: Deployment, database: DatabaseName): void {
   /** Makes the requests of the login page, and returns its response. */
-  async function submitLogin(
-    agent: UserAgent,
-    email: string,
-    { page }: Destination,
-  ) {
-    const proof = await deployment.prove(
-      await deployment.getUsername(email),
-      PASSWORD,
-    );
-    const authorizationRequest =
-      page?.name === "login" ? page.authorizationRequest : assert.fail();
+  async function submitLogin(agent: UserAgent, email: string, { page }: Destination) {
+    const proof = await deployment.prove(await deployment.getUsername(email), PASSWORD);
+    const authorizationRequest = page?.name === "login" ? page.authorizationRequest : assert.fail();
     return agent.post("login", { ...proof, authorizationRequest });
   }
 
   async function reload(changes: object): Promise<void> {
     const path = join(deployment.directory, "secrets.json");
-    writeFileSync(
-      path,
-      JSON.stringify({ ...JSON.parse(readFileSync(path, "utf8")), ...changes }),
-    );
+    writeFileSync(path, JSON.stringify({ ...JSON.parse(readFileSync(path, "utf8")), ...changes }));
     const countReloads = () =>
-      deployment
-        .readLog()
-        .filter(({ message }) => String(message).includes("reload")).length;
-    const expectedCount =
-      countReloads() + deployment.routes.instancePorts.length;
+      deployment.readLog().filter(({ message }) => String(message).includes("reload")).length;
+    const expectedCount = countReloads() + deployment.routes.instancePorts.length;
     deployment.signalInstances("SIGHUP");
-    await waitUntil(
-      "each instance has reloaded",
-      () => countReloads() === expectedCount,
-    );
+    await waitUntil("each instance has reloaded", () => countReloads() === expectedCount);
   }
 
   it("a login's response has the code, and ends its request", async () => {
-    const [user, agent] = [
-      await deployment.createUser(),
-      new UserAgent(deployment),
-    ];
+    const [user, agent] = [await deployment.createUser(), new UserAgent(deployment)];
     const destination = await agent.authorize({ state: "a&b" });
-    const url = new URL(
-      (await submitLogin(agent, user.email, destination)).location ?? "",
-    );
+    const url = new URL((await submitLogin(agent, user.email, destination)).location ?? "");
     assert.equal(url.searchParams.get("state"), "a&b");
-    assert.equal(
-      (await agent.fetchUserinfo(await agent.redeem({ url }))).sub,
-      user.subject,
-    );
+    assert.equal((await agent.fetchUserinfo(await agent.redeem({ url }))).sub, user.subject);
     assert.equal((await agent.navigate(destination.url)).page?.name, "account");
   });
 
   it("a login as another user than the hint's gives an error", async () => {
-    const [first, second] = [
-      await deployment.createUser(),
-      await deployment.createUser(),
-    ];
-    const { id_token = "" } = await (
-      await deployment.logIn(first)
-    ).obtainTokens();
+    const [first, second] = [await deployment.createUser(), await deployment.createUser()];
+    const { id_token = "" } = await (await deployment.logIn(first)).obtainTokens();
     const agent = new UserAgent(deployment);
     const destination = await agent.authorize({ id_token_hint: id_token });
-    const { email, location } = await submitLogin(
-      agent,
-      second.email,
-      destination,
-    );
+    const { email, location } = await submitLogin(agent, second.email, destination);
     assert.deepEqual([email, location], [second.email, undefined]);
     const { url } = await agent.navigate(destination.url);
     assert.equal(url.searchParams.get("error"), "login_required");
   });
 
   it("a request that exceeds a cookie keeps its state and nonce", async () => {
-    const [user, agent] = [
-      await deployment.createUser(),
-      new UserAgent(deployment),
-    ];
-    const [state, nonce] = [
-      randomBytes(3000).toString("hex"),
-      randomBytes(1000).toString("hex"),
-    ];
+    const [user, agent] = [await deployment.createUser(), new UserAgent(deployment)];
+    const [state, nonce] = [randomBytes(3000).toString("hex"), randomBytes(1000).toString("hex")];
     const destination = await agent.authorize({ state, nonce });
-    for (const { value } of agent.cookies.values())
-      assert.ok(value.length <= 1024);
+    for (const { value } of agent.cookies.values()) assert.ok(value.length <= 1024);
     await submitLogin(agent, user.email, destination);
     const callback = await agent.navigate(destination.url);
     assert.equal(callback.url.searchParams.get("state"), state);
-    assert.equal(
-      decodeJwt((await agent.redeem(callback)).id_token ?? "").nonce,
-      nonce,
-    );
+    assert.equal(decodeJwt((await agent.redeem(callback)).id_token ?? "").nonce, nonce);
   });
 
   it("no sealed value serves another purpose", async () => {
     const agent = await deployment.logIn(await deployment.createUser());
-    const { access_token = "", refresh_token = "" } =
-      await agent.obtainTokens();
+    const { access_token = "", refresh_token = "" } = await agent.obtainTokens();
     const code = (await agent.authorize()).url.searchParams.get("code") ?? "";
     for (const text of [code, refresh_token]) {
-      assert.equal(
-        (await agent.fetchUserinfo({ access_token: text })).status,
-        401,
-      );
+      assert.equal((await agent.fetchUserinfo({ access_token: text })).status, 401);
     }
     for (const text of [code, access_token]) {
-      assert.equal(
-        (await agent.refresh({ refresh_token: text })).error,
-        "invalid_grant",
-      );
+      assert.equal((await agent.refresh({ refresh_token: text })).error, "invalid_grant");
     }
   });
 
   it("userinfo refuses a token without openid, an expired one, and a removed client's", async () => {
     const agent = await deployment.logIn(await deployment.createUser());
-    const emailTokens = await agent.redeem(
-      await agent.authorize({ scope: "email" }),
-    );
+    const emailTokens = await agent.redeem(await agent.authorize({ scope: "email" }));
     assert.equal(emailTokens.id_token, undefined);
     assert.equal((await agent.fetchUserinfo(emailTokens)).status, 403);
 
-    const [tokens, unredeemed] = [
-      await agent.obtainTokens(),
-      await agent.authorize(),
-    ];
+    const [tokens, unredeemed] = [await agent.obtainTokens(), await agent.authorize()];
     await deployment.stopInstances();
     await deployment.startInstances(3_601_000);
     assert.equal((await agent.fetchUserinfo(tokens)).status, 401);
@@ -158,10 +102,7 @@ function defineTests(deployment: Deployment, database: DatabaseName): void {
   it("a rotation of cookieKeys keeps refresh tokens, and a new lookupKey is refused", async () => {
     const agent = await deployment.logIn(await deployment.createUser());
     const tokens = await agent.obtainTokens();
-    const text = readFileSync(
-      join(deployment.directory, "secrets.json"),
-      "utf8",
-    );
+    const text = readFileSync(join(deployment.directory, "secrets.json"), "utf8");
     const { cookieKeys, lookupKey } = JSON.parse(text) as {
       cookieKeys: string[];
       lookupKey: string;
@@ -179,10 +120,7 @@ function defineTests(deployment: Deployment, database: DatabaseName): void {
     await reload({ cookieKeys: [newKey] });
     assert.equal(await deployment.readMetric("reload_failed"), 0);
     assert.equal((await agent.fetchUserinfo(tokens)).status, 401);
-    assert.equal(
-      (await agent.fetchUserinfo(await agent.refresh(tokens))).status,
-      200,
-    );
+    assert.equal((await agent.fetchUserinfo(await agent.refresh(tokens))).status, 200);
   });
 
   if (database === "SQLite") return;
@@ -192,14 +130,9 @@ function defineTests(deployment: Deployment, database: DatabaseName): void {
     const agent = await deployment.logIn(user);
     const destination = await agent.authorize();
     const logout = await deployment.database.startTransaction().execute();
-    await sql`UPDATE sessions SET account_id = NULL WHERE account_id = ${subject}`.execute(
-      logout,
-    );
+    await sql`UPDATE sessions SET account_id = NULL WHERE account_id = ${subject}`.execute(logout);
     const redemption = agent.redeem(destination);
-    await Promise.race([
-      redemption,
-      waitForLockWaiter(deployment.database, "%INTO grants%"),
-    ]);
+    await Promise.race([redemption, waitForLockWaiter(deployment.database, "%INTO grants%")]);
     await logout.commit().execute();
     assert.equal((await redemption).error, "invalid_grant");
   });
