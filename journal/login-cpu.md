@@ -55,3 +55,18 @@ for applications, one write for the log's lines of 5 ms, and session checks with
 
 The profile is flat. What is left are round trips: the relay's two requests, HTTP/2's separate writes for its settings, and one query for each of four steps.
 Holding back the settings until the first response would save about 1.5%, and was not built.
+
+## The final code beside the prototype
+
+Three alternating runs of 6 s on an idle machine whose host withheld no time, with the `release` profile. The service had four cores, and the prototype one saturated core.
+
+| | The service | The prototype, without a relay |
+|---|---|---|
+| Login, ES256, at 1,700/s | 1.49, 1.52, 1.40 | 0.53, 0.53, 0.53 |
+| Login, RS256 | 2.12, 2.17, 2.10 | 1.19, 1.22, 1.21 |
+| PostgreSQL, per ES256 login | 0.30, 0.31, 0.29 | 0.08, 0.08, 0.08 |
+| Refresh, at 14,000/s | 0.157, 0.157, 0.149 | |
+| Userinfo, at 28,000/s | 0.098, 0.093, 0.089 | |
+
+The prototype took 0.42 ms with ES256 on its own machine. So the machine explains a factor of 1.26, and most of the miss is the service's.
+With RS256, the prototype misses the target here too.

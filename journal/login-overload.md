@@ -21,8 +21,9 @@ The figures are successful logins a second, from `splitpass-bench oidc`.
 | Lookups first, 5 ms, the same pause | Two cores of an idle machine, three runs | 1,500: 1,456 to 1,500. 2,200: 848 to 996. 3,500: 297 to 465. 6,000: 289 to 416. |
 | Instead of the pause, two accepts per worker in each pass of the scheduler | A fifth of a core of a busy machine, one run | 100: 100. 250: 35. 500: 9. |
 | **That, and 20 ms between passes shortly before refusals begin** | Half a core of a busy machine, a debug build, one run of 4 s each | 150: 150. 350: 350. 600: 1,744 of 2,400 logins, with 2 refusals and 654 timeouts of 2.5 s |
+| The same | Two cores of an idle machine, three runs of 6 s, timeouts of 2 s | 2,200: 11,843 to 12,272 of 13,200 logins. 3,500: 11,384 to 13,455 of 21,000. All others timed out. |
 
-The set-ups differ, so only the shapes compare. The last version has not been measured on an idle machine, nor above twice its capacity.
+The second and the last row have the same set-up. With TLS, the excess therefore waits for a connection and gets no 503.
 
 ## Wrong guesses
 
