@@ -83,6 +83,7 @@ The real-time suites ran one after another on mostly idle cores. Now one runs fo
 Rust process tests. The simulator starts when its own build ends. The login suite [runs its files in parallel](login-test-suite.md). No test, seed or check was dropped.
 
 One run on 32 cores, with no tools installed but a filled Cargo registry, took 1,017 s. Five of its jobs failed, and two of those (`injected-faults` and `packages`) at once.
+A second, in which every job ran to its end, took about as long.
 
 | Job | Wall time, s | CPU time, s |
 |---|---|---|

@@ -39,8 +39,9 @@ const KEEP_ALIVE_HEADER: HeaderValue = HeaderValue::from_static("timeout=620");
 const BROWSER_IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 /// The idle timeout while few connections are free, or before a connection's first request.
 const SHORT_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
-/// How long a request that is under way when the service stops may take to arrive.
-const DRAIN_DELAY: Duration = Duration::from_millis(500);
+/// How long an idle HTTP/1.1 connection stays open after a stop, for its client to use it once more
+/// and learn of the stop. A request that crosses the close is lost, and a long idle pool rarely sends one.
+const DRAIN_DELAY: Duration = Duration::from_secs(2);
 /// How long a closing connection waits for its responses.
 pub const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_HEADER_BYTES: u32 = 20 << 10;
