@@ -103,6 +103,11 @@ fn runs_share_one_preload_while_hosts_are_added_and_faults_hit_one_range() {
     assert!(p99_ms > 2000.0, "{table}");
     assert!(find_row(&table, "1, from partition 0")[1].starts_with("all; "), "{table}");
 
+    let table = plan.measure("wiped", "--duration 8 --fault wipe:a4:1 --fault crash:b5:1-2");
+    let rebuild = find_row(&table, "a4");
+    assert_eq!(rebuild[1], "4 of 4", "{table}");
+    assert!(rebuild[3].parse::<f64>().unwrap() >= 100.0, "{table}");
+
     let mixed = "table output/first.g1.json.gz output/paused.g1.json.gz";
     plan.run_bench(mixed).assert_error("different runs");
     plan.append_host("c1", "operator-1");

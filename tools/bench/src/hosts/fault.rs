@@ -5,10 +5,10 @@ use std::ops::Range;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 
-use super::{Host, sleep_until};
+use super::Host;
 use crate::stall::merge_stops;
 
 /// A starved process runs once in each period of this length.
@@ -22,7 +22,7 @@ pub struct Fault {
     pub kind: FaultKind,
     /// Names of hosts or of roles.
     pub targets: Vec<String>,
-    /// From the start of the workload. A kill's range is empty.
+    /// From the start of the workload. The range of a kill or a wipe is empty.
     pub seconds: Range<usize>,
 }
 
@@ -35,6 +35,17 @@ pub enum FaultKind {
     Starve(u64),
     /// It gets SIGKILL, and stays down until the next run.
     Kill,
+    /// It gets SIGKILL, and is started again at the end.
+    Crash,
+    /// It gets SIGKILL, and is started again at once without its data directory.
+    Wipe,
+}
+
+/// One step of a [`Fault`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum FaultAction {
+    Signal(Signal),
+    Restart { deletes_data: bool },
 }
 
 impl Fault {
@@ -44,24 +55,16 @@ impl Fault {
     }
 }
 
-/// Signals `process_id` as `faults` demand of `host`, and returns after the last signal.
-pub(super) fn inject_faults(
-    faults: &[Fault],
-    host: &Host,
-    process_id: Pid,
-    start_time_ms: u64,
-) -> Result<()> {
-    for (time_ms, signal) in list_signals(faults.iter().filter(|fault| fault.affects(host))) {
-        sleep_until(start_time_ms + time_ms);
-        kill_process(process_id, signal).context("cannot inject a fault")?;
-    }
-    Ok(())
+/// Returns what `faults` demand of `host`, by milliseconds from the start of the workload.
+pub(super) fn list_actions(faults: &[Fault], host: &Host) -> Vec<(u64, FaultAction)> {
+    expand_faults(faults.iter().filter(|fault| fault.affects(host)))
 }
 
-fn list_signals<'a>(faults: impl Iterator<Item = &'a Fault>) -> Vec<(u64, Signal)> {
-    let (mut stops, mut signals) = (Vec::new(), Vec::new());
+fn expand_faults<'a>(faults: impl Iterator<Item = &'a Fault>) -> Vec<(u64, FaultAction)> {
+    let (mut stops, mut actions) = (Vec::new(), Vec::new());
     for Fault { kind, seconds, .. } in faults {
         let time_ms = seconds.start as u64 * 1000..seconds.end as u64 * 1000;
+        let kill = (time_ms.start, FaultAction::Signal(Signal::KILL));
         match kind {
             FaultKind::Pause => stops.push((0, time_ms)),
             FaultKind::Starve(percent) => {
@@ -69,14 +72,18 @@ fn list_signals<'a>(faults: impl Iterator<Item = &'a Fault>) -> Vec<(u64, Signal
                     (0, start + STARVATION_PERIOD_MS * percent / 100..start + STARVATION_PERIOD_MS)
                 }))
             }
-            FaultKind::Kill => signals.push((time_ms.start, Signal::KILL)),
+            FaultKind::Kill => actions.push(kill),
+            FaultKind::Crash | FaultKind::Wipe => {
+                let deletes_data = *kind == FaultKind::Wipe;
+                actions.extend([kill, (time_ms.end, FaultAction::Restart { deletes_data })]);
+            }
         }
     }
-    signals.extend(merge_stops(stops, 1).into_iter().map(|(time_ms, _, is_stopped)| {
-        (time_ms, if is_stopped { Signal::STOP } else { Signal::CONT })
+    actions.extend(merge_stops(stops, 1).into_iter().map(|(time_ms, _, is_stopped)| {
+        (time_ms, FaultAction::Signal(if is_stopped { Signal::STOP } else { Signal::CONT }))
     }));
-    signals.sort_by_key(|(time_ms, _)| *time_ms);
-    signals
+    actions.sort_by_key(|(time_ms, _)| *time_ms);
+    actions
 }
 
 impl FromStr for Fault {
@@ -99,8 +106,13 @@ impl FromStr for Fault {
             ["kill", targets, second] => {
                 (FaultKind::Kill, targets, second.parse()?..second.parse()?)
             }
+            ["crash", targets, seconds] => (FaultKind::Crash, targets, parse_seconds(seconds)?),
+            ["wipe", targets, second] => {
+                (FaultKind::Wipe, targets, second.parse()?..second.parse()?)
+            }
             _ => bail!(
-                "expected pause:TARGETS:START-END, starve:TARGETS:START-END[:PERCENT] or kill:TARGETS:START"
+                "expected pause:TARGETS:START-END, starve:TARGETS:START-END[:PERCENT], \
+                 crash:TARGETS:START-END, kill:TARGETS:START or wipe:TARGETS:START"
             ),
         };
         Ok(Self { kind, targets: targets.split(',').map(str::to_owned).collect(), seconds })
@@ -124,6 +136,8 @@ impl fmt::Display for Fault {
                 write!(formatter, "starve:{targets}:{start}-{end}:{percent}")
             }
             FaultKind::Kill => write!(formatter, "kill:{targets}:{start}"),
+            FaultKind::Crash => write!(formatter, "crash:{targets}:{start}-{end}"),
+            FaultKind::Wipe => write!(formatter, "wipe:{targets}:{start}"),
         }
     }
 }
@@ -135,15 +149,17 @@ mod tests {
     #[test]
     fn starved_process_runs_a_fifth_of_the_time_outside_a_pause() {
         let faults = ["starve:a:1-4", "pause:a:2-3"].map(|text| text.parse::<Fault>().unwrap());
-        let signals = list_signals(faults.iter());
+        let signals = expand_faults(faults.iter());
         let stopped_ms: u64 = signals.chunks(2).map(|pair| pair[1].0 - pair[0].0).sum();
         assert_eq!(stopped_ms, 800 + 1000 + 800);
-        assert_eq!(signals.last(), Some(&(4000, Signal::CONT)));
+        assert_eq!(signals.last(), Some(&(4000, FaultAction::Signal(Signal::CONT))));
     }
 
     #[test]
     fn parsing_inverts_formatting_and_rejects_other_text() {
-        for text in ["pause:operator-1:60-120", "starve:a,b:0-1:35", "kill:c:5"] {
+        for text in
+            ["pause:operator-1:60-120", "starve:a,b:0-1:35", "kill:c:5", "crash:c:5-9", "wipe:c:5"]
+        {
             assert_eq!(text.parse::<Fault>().unwrap().to_string(), text);
         }
         for text in

@@ -23,7 +23,7 @@ type Values = Vec<(String, f64)>;
 
 /// A thread that takes a sample at each whole second.
 pub(super) struct Recorder {
-    stop_sender: Sender<()>,
+    stop_sender: Option<Sender<()>>,
     thread: JoinHandle<TimeSeries>,
 }
 
@@ -64,11 +64,16 @@ impl Recorder {
                 is_last = stop.recv_timeout(timeout) != Err(RecvTimeoutError::Timeout);
             }
         })?;
-        Ok(Self { stop_sender, thread })
+        Ok(Self { stop_sender: Some(stop_sender), thread })
     }
 
-    pub(super) fn finish(self) -> TimeSeries {
-        drop(self.stop_sender);
+    /// Makes the next sample, which is taken at once, the last.
+    pub(super) fn stop(&mut self) {
+        self.stop_sender = None;
+    }
+
+    pub(super) fn finish(mut self) -> TimeSeries {
+        self.stop();
         self.thread.join().expect("the recorder does not panic")
     }
 }

@@ -53,9 +53,11 @@ pub struct Arguments {
     /// Hosts or roles that take no part. The plan's relays take part only with `--transport relay`.
     #[arg(long, value_name = "TARGET", value_delimiter = ',')]
     without: Vec<String>,
-    /// `pause:TARGETS:START-END`, `starve:TARGETS:START-END[:PERCENT]` or `kill:TARGETS:START`, in seconds.
+    /// `pause:TARGETS:START-END`, `starve:TARGETS:START-END[:PERCENT]`, `crash:TARGETS:START-END`,
+    /// `kill:TARGETS:START` or `wipe:TARGETS:START`, in seconds.
     ///
     /// TARGETS are comma-separated hosts or roles. A starved process runs PERCENT of the time, by default 20.
+    /// A crashed one restarts at END. A wiped one restarts at once with an empty data directory.
     #[arg(long, value_name = "FAULT")]
     fault: Vec<Fault>,
     /// Keys that replace those of node.toml in this run, such as 'worker_threads = 3'.

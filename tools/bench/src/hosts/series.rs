@@ -5,6 +5,9 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+/// The endings of the names of Prometheus's counters and histograms.
+const COUNTER_SUFFIXES: [&str; 4] = ["_total", "_bucket", "_sum", "_count"];
+
 /// Samples of counters and gauges. A value that a sample lacks keeps its previous one, at first 0.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TimeSeries {
@@ -30,6 +33,30 @@ impl TimeSeries {
         }
     }
 
+    /// Appends the samples of a restarted server. Its counters continue from their last values.
+    pub(super) fn append_restart(&mut self, next: Self) {
+        let offsets: BTreeMap<_, _> = (self.columns.iter())
+            .map(|(name, column)| {
+                let family = name.split('{').next().unwrap_or_default();
+                let is_counter = COUNTER_SUFFIXES.iter().any(|suffix| family.ends_with(suffix));
+                (name.clone(), column.last().copied().filter(|_| is_counter).unwrap_or_default())
+            })
+            .collect();
+        for (index, time_ms) in next.times_ms.into_iter().enumerate() {
+            let mut values = offsets.clone();
+            for (name, column) in &next.columns {
+                *values.entry(name.clone()).or_default() += column[index];
+            }
+            self.add_sample(time_ms, values.into_iter().collect());
+        }
+    }
+
+    /// Iterates over the Unix times and values of `name`.
+    pub fn iter_samples(&self, name: &str) -> impl Iterator<Item = (u64, f64)> {
+        let values = self.columns.get(name).into_iter().flatten().copied();
+        self.times_ms.iter().copied().zip(values.chain(std::iter::repeat(0.0)))
+    }
+
     /// Iterates over the names of the values.
     pub fn iter_names(&self) -> impl Iterator<Item = &str> {
         self.columns.keys().map(String::as_str)
@@ -47,8 +74,7 @@ impl TimeSeries {
 
     /// Returns the highest sample of the gauge `name` in `period_ms`, or 0.
     pub fn find_maximum(&self, period_ms: &Range<u64>, name: &str) -> f64 {
-        let samples = self.times_ms.iter().zip(self.columns.get(name).into_iter().flatten());
-        let samples = samples.filter(|(time_ms, _)| period_ms.contains(time_ms));
+        let samples = self.iter_samples(name).filter(|(time_ms, _)| period_ms.contains(time_ms));
         samples.fold(0.0, |maximum, (_, value)| value.max(maximum))
     }
 
@@ -83,5 +109,18 @@ mod tests {
         assert_eq!(series.compute_rate(&(0..9000), |_| true), 6.0);
         assert_eq!(series.compute_rate(&(2000..4000), |name| name == "b"), 0.0);
         assert_eq!(series.find_maximum(&(0..3000), "a"), 20.0);
+    }
+
+    #[test]
+    fn counters_continue_after_a_restart_and_gauges_do_not() {
+        let build_series = |time_ms, values: &[(&str, f64)]| {
+            let mut series = TimeSeries::default();
+            series.add_sample(time_ms, values.iter().map(|it| (it.0.to_owned(), it.1)).collect());
+            series
+        };
+        let mut series = build_series(1000, &[("a_total{b=\"c\"}", 5.0), ("records", 7.0)]);
+        series.append_restart(build_series(2000, &[("a_total{b=\"c\"}", 2.0), ("records", 0.0)]));
+        assert_eq!(series.compute_rate(&(1000..2000), |name| name.starts_with("a_total")), 2.0);
+        assert_eq!(Vec::from_iter(series.iter_samples("records")), [(1000, 7.0), (2000, 0.0)]);
     }
 }

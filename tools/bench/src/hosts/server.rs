@@ -3,14 +3,14 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::process::{Command, ExitCode};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::Pid;
 use splitpass_protocol::NodeId;
 use splitpass_server::NodeConfig;
 use splitpass_setup::{NodeProcess, RelayProcess};
 
-use super::fault::inject_faults;
+use super::fault::{FaultAction, list_actions};
 use super::plan::RELAY_IDENTITY_FILE;
 use super::recorder::Recorder;
 use super::run::{Arguments, PHASE_TIMEOUT, Participant, select_listen_address};
@@ -20,6 +20,15 @@ use super::{FaultKind, Phase, Role, sleep_until};
 const MAX_LOG_BYTES: usize = 32 << 10;
 /// From the client port to the metrics port, as the cluster's setup assigns them to nodes.
 const METRICS_PORT_OFFSET: u16 = 2;
+const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// The child process, and the recorder of its metrics.
+struct Server<'a> {
+    arguments: &'a Arguments,
+    node: NodeId,
+    process: NodeProcess,
+    recorder: Recorder,
+}
 
 /// Runs the server through all phases after [`Phase::Join`], and copies its log to `log_path`.
 pub(super) fn run(
@@ -28,16 +37,11 @@ pub(super) fn run(
     node: NodeId,
     log_path: &Path,
 ) -> Result<ExitCode> {
-    let metrics_port = participant.record.host.address.port() + METRICS_PORT_OFFSET;
-    let mut process = start_process(participant, arguments, node, metrics_port)?;
-    participant.process_ids.lock().push(process.get_id());
-    let recorder =
-        Recorder::start_for_metrics(SocketAddr::from((Ipv4Addr::LOCALHOST, metrics_port)))?;
-    let result = supervise_process(participant, &mut process);
-    participant.record.metrics = recorder.finish();
-
-    let own_log_path = process.get_log_path().to_owned();
-    process.stop()?;
+    let mut server = Server::start(participant, arguments, node, false)?;
+    let result = server.supervise(participant);
+    let own_log_path = server.process.get_log_path().to_owned();
+    participant.record.metrics.append_restart(server.recorder.finish());
+    server.process.stop()?;
     let log = std::fs::read(&own_log_path)?;
     std::fs::write(log_path, &log[log.len().saturating_sub(MAX_LOG_BYTES)..])
         .with_context(|| format!("cannot write {}", log_path.display()))?;
@@ -47,11 +51,72 @@ pub(super) fn run(
     Ok(ExitCode::SUCCESS)
 }
 
+impl<'a> Server<'a> {
+    fn start(
+        participant: &Participant,
+        arguments: &'a Arguments,
+        node: NodeId,
+        deletes_data: bool,
+    ) -> Result<Self> {
+        let metrics_port = participant.record.host.address.port() + METRICS_PORT_OFFSET;
+        let process = start_process(participant, arguments, node, metrics_port, deletes_data)?;
+        participant.process_ids.lock().push(process.get_id());
+        let recorder =
+            Recorder::start_for_metrics(SocketAddr::from((Ipv4Addr::LOCALHOST, metrics_port)))?;
+        Ok(Self { arguments, node, process, recorder })
+    }
+
+    fn supervise(&mut self, participant: &mut Participant) -> Result<()> {
+        self.process.wait_until_ready(PHASE_TIMEOUT)?;
+        participant.end_phase(Phase::Start)?;
+        participant.end_phase(Phase::Preload)?;
+        self.process.ensure_running()?;
+        if participant.record.host.role == Role::Relay {
+            participant.measure_round_trips();
+        }
+        let start_time_ms = participant.wait_for_start_signal()?;
+        self.inject_faults(participant, start_time_ms)?;
+        let (run, host) = (&participant.record.run, &participant.record.host);
+        let is_killed = run.faults.iter().any(|it| it.kind == FaultKind::Kill && it.affects(host));
+        // The server stays up for the workload even if the coordinator's host is lost.
+        sleep_until(start_time_ms + run.workload.compute_duration().as_millis() as u64);
+        let result = participant.end_phase(Phase::Load);
+        if !is_killed {
+            self.process.ensure_running()?;
+        }
+        result.map(drop)
+    }
+
+    /// Returns after the last action.
+    fn inject_faults(&mut self, participant: &mut Participant, start_time_ms: u64) -> Result<()> {
+        let record = &participant.record;
+        for (time_ms, action) in list_actions(&record.run.faults, &record.host) {
+            sleep_until(start_time_ms + time_ms);
+            match action {
+                FaultAction::Signal(signal) => {
+                    self.process.send_signal(signal).context("cannot inject a fault")?;
+                }
+                FaultAction::Restart { deletes_data } => {
+                    while self.process.ensure_running().is_ok() {
+                        std::thread::sleep(EXIT_POLL_INTERVAL);
+                    }
+                    self.recorder.stop();
+                    let next = Self::start(participant, self.arguments, self.node, deletes_data)?;
+                    let previous = std::mem::replace(self, next);
+                    participant.record.metrics.append_restart(previous.recorder.finish());
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
 fn start_process(
     participant: &Participant,
     arguments: &Arguments,
     node: NodeId,
     metrics_port: u16,
+    deletes_data: bool,
 ) -> Result<NodeProcess> {
     let default_program = std::env::current_exe()?.with_file_name("splitpass");
     let program = arguments.program.as_ref().unwrap_or(&default_program);
@@ -73,7 +138,12 @@ fn start_process(
     for overrides in &arguments.node_config {
         directory.configure_node(operator, node, overrides.clone())?;
     }
-    if !NodeConfig::load(&config_path)?.files.data_directory.exists() {
+    let data_directory = NodeConfig::load(&config_path)?.files.data_directory;
+    if deletes_data {
+        std::fs::remove_dir_all(&data_directory)
+            .and_then(|()| std::fs::create_dir(&data_directory))
+            .with_context(|| format!("cannot empty {}", data_directory.display()))?;
+    } else if !data_directory.exists() {
         let mut command = Command::new(program);
         let output = (command.args(["node", "init", "--config"]).arg(&config_path).output())
             .with_context(|| format!("cannot run {}", program.display()))?;
@@ -81,26 +151,4 @@ fn start_process(
         ensure!(output.status.success(), "`splitpass node init` failed: {}", message.trim());
     }
     NodeProcess::start(Command::new(program), &config_path)
-}
-
-fn supervise_process(participant: &mut Participant, process: &mut NodeProcess) -> Result<()> {
-    process.wait_until_ready(PHASE_TIMEOUT)?;
-    participant.end_phase(Phase::Start)?;
-    participant.end_phase(Phase::Preload)?;
-    process.ensure_running()?;
-    if participant.record.host.role == Role::Relay {
-        participant.measure_round_trips();
-    }
-    let start_time_ms = participant.wait_for_start_signal()?;
-    let (run, host) = (&participant.record.run, &participant.record.host);
-    let process_id = Pid::from_raw(process.get_id() as i32).context("the process has no ID")?;
-    inject_faults(&run.faults, host, process_id, start_time_ms)?;
-    let is_killed = run.faults.iter().any(|it| it.kind == FaultKind::Kill && it.affects(host));
-    // The server stays up for the workload even if the coordinator's host is lost.
-    sleep_until(start_time_ms + run.workload.compute_duration().as_millis() as u64);
-    let result = participant.end_phase(Phase::Load);
-    if !is_killed {
-        process.ensure_running()?;
-    }
-    result.map(drop)
 }

@@ -3,6 +3,7 @@
 mod logins;
 mod machines;
 mod markdown;
+mod recovery;
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -75,6 +76,7 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
         println!("**Error:** {}", error.escape_debug());
     }
     print!("{}", logins::format_tables(&records, arguments.target_p99_ms));
+    print!("{}", recovery::format_rebuilds(&records));
     println!("\n## All operations\n\n```\n{summary}```");
     print!("{}", machines::format_tables(&records, seconds, arguments.slowest, arguments.metrics));
     Ok(summary.get_exit_code())
