@@ -1,28 +1,24 @@
 //! One node of one operator, with no sockets, disk, clock or global random number generator.
 //!
-//! [`Node`] connects the modules. Each of them uses those in the rows below its own:
+//! [`Node`] connects the modules. Each of them uses only those in the rows below its own:
 //!
 //! | Module | Job |
 //! |---|---|
 //! | `pipeline` | A client's request, from its bytes to its reply. Drivers implement its [`Ingress`]. |
-//! | [`admission`] | Which packets are served, and in which order |
-//! | [`takeover`] | Rebuilds and resharding |
-//! | [`login`], [`paxos`] | Logins and the guess limit; deciding writes |
-//! | [`shares`], `tickets` | Recovering the shares that this node cannot open; the provider's tickets |
-//! | [`repair`] | Fetching the records that this node missed |
-//! | [`records`] | Certified records and their storage |
-//! | [`ownership`] | Partitions, the clock and heartbeats |
+//! | `admission` | Which packets are served, and in which order |
+//! | `takeover` | Rebuilds and resharding |
+//! | `login`, `paxos` | Logins and the guess limit; deciding writes |
+//! | `shares`, `tickets`, `pending_resets`, `lease` | Recovering shares; what permits or delays a write |
+//! | `repair`, `stored_state` | Fetching the records that this node missed; the checks at a start |
+//! | `records` | Certified records and their storage |
+//! | `ownership` | Partitions, the clock and heartbeats |
+//! | `expiring_map`, `audit_budget` | Bounded tables and counters |
+//! | `pacer` | Pauses in background work |
+//! | `environment` | What the driver provides |
+//! | `table_scale` | Capacities under a memory limit |
 //!
-//! `peer` sends and dispatches the messages of all modules. These uses point upward:
-//!
-//! | Module | Uses | For |
-//! |---|---|---|
-//! | `login` | `takeover`, `pipeline` | Loss epochs; [`Node::get_now`] |
-//! | `paxos` | `takeover` | Copies of reset approvals |
-//! | `shares` | `takeover` | Readiness |
-//! | `tickets` | `paxos` | The message that counts a ticket |
-//! | `records` | `takeover`, `paxos`, `tickets` | What an adoption updates; the skew of ballots |
-//! | `ownership` | `takeover`, `repair`, `records` | Rollbacks, readiness and audit events |
+//! Two modules are outside the order. `peer` sends and dispatches the messages of all modules, and
+//! `upcalls` lists what a module needs of a higher one. `tests/layers.rs` checks the imports.
 
 pub mod admission;
 mod audit_budget;
@@ -43,7 +39,7 @@ mod stored_state;
 mod table_scale;
 pub mod takeover;
 mod tickets;
-mod write_halves;
+mod upcalls;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -101,7 +97,7 @@ pub struct Node {
     registrar_keys: tickets::RegistrarKeys,
     leases: lease::Leases,
     channels: pipeline::Channels,
-    write_halves: write_halves::WriteHalves,
+    write_halves: pipeline::WriteHalves,
     login: login::State,
     paxos: paxos::State,
     shares: shares::State,
@@ -178,10 +174,5 @@ impl Node {
     /// Returns the operator's private keys.
     pub fn get_keys(&self) -> Arc<OperatorKeys> {
         Arc::clone(&self.keys.read())
-    }
-
-    /// Called by the adoption rule: the account's instances before `next_instance` are decided.
-    fn report_decision(&self, next_instance: splitpass_protocol::account::Instance) {
-        self.paxos.complete_instances(next_instance);
     }
 }

@@ -9,6 +9,7 @@ use splitpass_protocol::encoding::{DecodeError, decode, encode};
 use splitpass_protocol::message::{Refusal, Request};
 use splitpass_protocol::{OperatorIndex, Partition};
 
+pub(crate) use super::paxos::{PeerRequest as WriteRequest, PeerResponse as WriteResponse};
 use super::{Hop, NetworkError, Node, login, ownership, paxos, repair, shares, takeover};
 
 /// A request from another node. The response is a `Result` of the named type and [`Refusal`].

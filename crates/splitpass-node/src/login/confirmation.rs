@@ -12,8 +12,8 @@ use super::evaluations::CredentialId;
 use super::password_proof::check_count;
 use super::peer_check::{self, MAX_CHECKS_PER_REQUEST};
 use super::{admission, sign_statements};
+use crate::ownership::loss_epoch::SigningContext;
 use crate::pacer::yield_to_scheduler;
-use crate::takeover::SigningContext;
 use crate::{Node, records};
 
 /// The most signatures for a peer between two batches of logins.

@@ -6,8 +6,8 @@ use splitpass_protocol::statement::{Certified, SessionClaims};
 
 use super::credential;
 use crate::Node;
+use crate::ownership::loss_epoch::SigningContext;
 use crate::records::storage::RecordRow;
-use crate::takeover::SigningContext;
 
 /// Reports for each token whether this operator knows of no later password, reset or deletion.
 pub(crate) fn check_sessions<'a>(

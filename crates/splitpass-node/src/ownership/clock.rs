@@ -15,6 +15,7 @@ use splitpass_protocol::store::{StoreError, Table};
 use splitpass_protocol::{OPERATOR_COUNT, THRESHOLD, Timestamp};
 
 use super::time_ranges::{TIME_RANGES_KEY, TimeRanges};
+use crate::environment::Now;
 use crate::{Environment, Node, NodeParameters, StoreOrigin};
 
 /// How often the clocks are stored. A restart without peers delays aging by up to this much.
@@ -431,6 +432,11 @@ impl Node {
     /// Returns the time used for freshness, which steps only toward the peers' median.
     pub fn get_time(&self) -> Timestamp {
         Timestamp(self.read_clock(&self.ownership.clock.time_offset))
+    }
+
+    /// Returns the monotonic time, and [`Self::get_time`].
+    pub fn get_now(&self) -> Now {
+        Now { monotonic_time: self.environment.get_monotonic_time(), wall_time: self.get_time() }
     }
 
     /// As `get_time`, but fails after a wall-clock step or suspension until two peers confirm the

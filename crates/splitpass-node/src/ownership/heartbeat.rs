@@ -19,7 +19,7 @@ use super::{
     HeartbeatRequest, HeartbeatResponse, PartitionRange, PeerRequest, PeerResponse, SignedClaim,
     call, membership, position,
 };
-use crate::{Node, repair};
+use crate::{Node, upcalls};
 
 /// The pause between two rounds of heartbeats.
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -140,7 +140,7 @@ pub(crate) async fn run_round(node: &Arc<Node>) {
     let results = join_all(heartbeats).await;
     // The machine may have returned to a snapshot of its disk, or of its memory too.
     if !state.partitions.is_checked() || node.get_trusted_time().is_err() {
-        repair::read_feeds(node).await;
+        upcalls::read_feeds(node).await;
     }
 
     // Each operator has one vote on the time: that of its node with the shortest round trip.

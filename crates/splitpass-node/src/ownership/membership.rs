@@ -14,7 +14,7 @@ use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, Partition};
 
 use super::{PeerRequest, PeerResponse, call, introduction};
 use crate::peer::build_variant_error;
-use crate::records::{AuditEvent, StagedEvent};
+use crate::upcalls::{AuditEvent, StagedEvent};
 use crate::{Node, PeerError};
 
 const CLUSTER_KEY: &[u8] = b"recovery/cluster";
@@ -84,7 +84,7 @@ impl Node {
 
     /// Returns whether the node answers for all its partitions, under keys that clients accept.
     pub fn can_join_quorum(&self) -> bool {
-        self.is_ready() && self.check_signing_keys().is_ok()
+        crate::upcalls::is_ready(self) && self.check_signing_keys().is_ok()
     }
 
     /// Fails if no client would count this node's signature in a quorum.

@@ -6,6 +6,7 @@ mod clock;
 mod downtime;
 pub(crate) mod heartbeat;
 mod introduction;
+pub(crate) mod loss_epoch;
 pub(crate) mod membership;
 mod messages;
 pub(crate) mod partitions;

@@ -18,8 +18,7 @@ use super::PartitionRange;
 use super::clock::{CLOCK_KEY, CLOCK_STORE_INTERVAL, LAST_JUMP_KEY};
 use super::partitions::{DataState, iter_partitions};
 use super::time_ranges::TIME_RANGES_KEY;
-use crate::takeover::{lost_votes, new_cluster, succession};
-use crate::{Environment, Node, NodeParameters};
+use crate::{Environment, Node, NodeParameters, upcalls};
 
 const RUNS_KEY: &[u8] = b"recovery/runs";
 /// How many runs the [`RunLog`] holds. Each earlier one has an [`ArchivedRun`].
@@ -174,7 +173,7 @@ pub(crate) fn begin_run(node: &Node) -> Result<(), StoreError> {
 
 /// Writes the runs, the store's owner and the clocks again.
 pub(crate) fn rewrite_rows(node: &Node) -> Result<(), StoreError> {
-    crate::stored_state::record_owner(node)?;
+    upcalls::record_owner(node)?;
     begin_run(node)?;
     write_clocks(node)
 }
@@ -266,7 +265,7 @@ pub(crate) fn check_position(node: &Node, signed: &SignedPosition) -> bool {
     });
     let is_still_served = served.any(|(partition, epoch)| {
         // This store would then serve again from a predecessor that lacks the later writes.
-        let has_served_since_claim = succession::get_claim_epoch(node, partition) == Some(epoch);
+        let has_served_since_claim = upcalls::get_claim_epoch(node, partition) == Some(epoch);
         let guard = node.lock_partition(partition);
         has_served_since_claim
             || guard.get_fenced_epoch() == Some(epoch)
@@ -275,7 +274,7 @@ pub(crate) fn check_position(node: &Node, signed: &SignedPosition) -> bool {
     });
     // A store that is declared new would soon serve them.
     // Otherwise the position is void, whichever key signed it.
-    if !is_still_served && !matches!(new_cluster::is_declared_new(node), Ok(true)) {
+    if !is_still_served && !matches!(upcalls::is_declared_new(node), Ok(true)) {
         return true;
     }
     if cluster.verify_signature(position, signature, KeyPolicy::Listed).is_err() {
@@ -290,16 +289,16 @@ pub(crate) fn check_position(node: &Node, signed: &SignedPosition) -> bool {
     positions.rollback_count.fetch_add(1, SeqCst);
     positions.checkpoint.lock().signed = None;
     // If the store refuses this, the peer keeps the position and the count has the same effect.
-    new_cluster::delete_declaration(&*node.store).ok();
+    upcalls::delete_declaration(&*node.store).ok();
     for partition in iter_partitions(&cluster) {
         let mut guard = node.lock_partition(partition);
-        succession::remove_predecessor(node, partition).ok();
+        upcalls::remove_predecessor(node, partition).ok();
         if guard.get_row().data == DataState::Complete || guard.get_fenced_epoch().is_some() {
             // The next checkpoint writes a row that the store refuses now.
             guard.set_data_state(DataState::Incomplete).ok();
         }
     }
-    lost_votes::delete_proof(&*node.store).ok();
+    upcalls::delete_proof(&*node.store).ok();
     false
 }
 

@@ -9,9 +9,10 @@ use splitpass_protocol::message::Refusal;
 use splitpass_protocol::statement::{Authorization, Certified};
 use splitpass_protocol::{Epochs, THRESHOLD};
 
+use super::MAX_BALLOT_SKEW;
 use super::PeerResponse;
 use super::proposal::{Promise, SignedPromise, verify_authorization};
-use super::schedule::{MAX_BALLOT_LEAD, MAX_BALLOT_SKEW, OPEN_PERIOD};
+use super::schedule::{MAX_BALLOT_LEAD, OPEN_PERIOD};
 use crate::records::signatures::sign_statement;
 use crate::records::{Accepted, AcceptorState, Ballot, Record};
 use crate::{Node, records, repair};

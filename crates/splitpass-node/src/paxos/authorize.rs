@@ -21,8 +21,8 @@ use splitpass_protocol::{AccountId, Timestamp};
 use crate::pending_resets::Precedence;
 use crate::records::signatures::sign_statement;
 use crate::records::{AuditEvent, History, LoginCredential, LoginRecord, StagedEvent};
-use crate::takeover::{self, ApprovalCopy, ExportedApproval};
 use crate::tickets::{WriteTerms, is_future_dated, is_signed_by};
+use crate::upcalls::{self, ApprovalCopy, ExportedApproval};
 use crate::{Node, repair};
 
 /// The longest lifetime of an administrator's approval.
@@ -211,7 +211,7 @@ impl Node {
         }
         // The fetch can show that this is the first approval, which needs no acknowledgement by peers.
         if !lifetime.is_zero() {
-            takeover::fetch_pending_approvals(self, self.get_partition(&account)).await;
+            upcalls::fetch_pending_approvals(self, self.get_partition(&account)).await;
         }
         repair::sync_account(self, account).await;
         let expiry = self.get_trusted_time()? + lifetime;
@@ -234,7 +234,7 @@ impl Node {
             // A fetch of their copies can end as soon as the new row is stored, so this precedes that.
             let is_withdrawal = lifetime.is_zero()
                 || earlier.is_some()
-                || takeover::has_pending_approvals(self, self.get_partition(&account));
+                || upcalls::has_pending_approvals(self, self.get_partition(&account));
             batch.put(Table::Approvals, &account.0, &approval);
             let event = AuditEvent::ResetApproval { account, reset_key, generation, expiry };
             let event = StagedEvent::new(self, event, &mut batch);
@@ -245,7 +245,7 @@ impl Node {
         self.store.flush().await?;
         let approval = ExportedApproval { account, version, row: encode(&approval) };
         let copy = ApprovalCopy { issued_at, approval };
-        let is_stored = takeover::send_approval_copy(self, epochs.get(self.operator), copy).await;
+        let is_stored = upcalls::send_approval_copy(self, epochs.get(self.operator), copy).await;
         if is_withdrawal && !(is_stored && self.wait_for_position_holders(position).await) {
             return Err(Refusal::NotReady(
                 "the command has taken effect at this node, but a rebuild or rollback could restore \

@@ -26,9 +26,10 @@ pub(super) use self::authorize::authorize;
 pub use self::instance::ExportedInstance;
 pub(super) use self::instance::{export_instances, import_instances};
 pub use self::proposal::{AcceptedDigest, Promise, SignedPromise};
-pub use self::schedule::{MAX_BALLOT_SKEW, SLOT_DURATION, get_next_slot_start, get_rank};
+pub use self::schedule::{SLOT_DURATION, get_next_slot_start, get_rank};
 pub(super) use self::submit::submit;
 use super::{Node, NodeParameters};
+pub use crate::records::MAX_BALLOT_SKEW;
 use crate::records::{Accepted, Ballot, Record};
 
 /// A request about a write. The sender of a ballot must be its operator.

@@ -12,8 +12,6 @@ pub const SLOT_DURATION: Duration = Duration::from_millis(300);
 pub(super) const OPEN_PERIOD: Duration = Duration::from_millis(600);
 /// How far a promised ballot may be ahead of the acceptor's time. A later ballot is delayed.
 pub(super) const MAX_BALLOT_LEAD: Duration = Duration::from_millis(50);
-/// The distance from an acceptor's time beyond which it refuses a ballot.
-pub const MAX_BALLOT_SKEW: Duration = Duration::from_secs(5);
 
 const SLOT_MILLISECONDS: u64 = SLOT_DURATION.as_millis() as u64;
 

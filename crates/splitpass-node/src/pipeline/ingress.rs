@@ -15,7 +15,7 @@ use super::Responder;
 use super::pass::{self, Job, JobKind, QueuedPacket};
 use crate::Node;
 use crate::admission::{
-    Admission, Arrival, Load, Now, Origin, PacketResult, Rank, Rejection, SourceClass, Verdict,
+    Admission, Arrival, Load, Origin, PacketResult, Rank, Rejection, SourceClass, Verdict,
 };
 
 /// Background work yields while jobs wait longer than this on average. It exceeds the wait for a batch.
@@ -154,12 +154,5 @@ pub trait Ingress: Send + Sync + Sized + 'static {
         let has_jobs = !jobs.is_empty();
         pass::serve_jobs(self, jobs);
         has_jobs
-    }
-}
-
-impl Node {
-    /// Returns the time for [`Admission`].
-    pub fn get_now(&self) -> Now {
-        Now { monotonic_time: self.environment.get_monotonic_time(), wall_time: self.get_time() }
     }
 }

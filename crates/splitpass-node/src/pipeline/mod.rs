@@ -13,12 +13,14 @@ mod channels;
 mod ingress;
 mod pass;
 mod routing;
+mod write_halves;
 
 use splitpass_protocol::transport::ReplyPacket;
 
 pub(crate) use self::channels::{Channels, expire_channels};
 pub use self::ingress::Ingress;
 pub use self::pass::Job;
+pub(crate) use self::write_halves::WriteHalves;
 
 /// Takes a packet's reply, or `None` for silence. It is called once.
 pub trait Responder: FnOnce(Option<ReplyPacket>) + Send + 'static {}

@@ -16,9 +16,8 @@ use super::shares::inherit_shares;
 use super::signatures::report_retired_signatures;
 use super::storage::{RecordBatch, RecordRow, read_version};
 use super::{AcceptorState, History, LoginRecord, ProviderWrites, Record, SignatureChecks};
-use crate::Node;
 use crate::ownership::partitions::DataState;
-use crate::takeover::lost_votes;
+use crate::{Node, upcalls};
 
 /// Records adopted between two yields: about a millisecond of work, in whole verification batches.
 const CHUNK_SIZE: usize = 32;
@@ -178,7 +177,7 @@ fn store_records(
         }
         log_provider_writes(node, record);
         if !is_complete {
-            node.ticket_caps.count_copied_record(node, record)?;
+            upcalls::count_copied_record(node, record)?;
         }
         let (mut row, mut login) = (row.clone(), login.clone());
         inherit_shares(node, account, held.as_ref(), (&mut row, &mut login), is_complete);
@@ -191,7 +190,7 @@ fn store_records(
         let votes = record.list_votes(version.digest);
         for vote in votes.iter().flatten().filter(|_| is_complete) {
             let stored = (held_version, undecided.as_ref());
-            lost_votes::check_vote(node, vote, guard.get_epochs(), stored, &mut changes.batch);
+            upcalls::check_vote(node, vote, guard.get_epochs(), stored, &mut changes.batch);
         }
         if undecided.is_some_and(|state| state.get_instance() < record.get_next_instance()) {
             changes.batch.delete(Table::Instances, &account.0);
@@ -204,7 +203,7 @@ fn store_records(
             new_writes.extend(write_vote);
         }
         if held.is_some() {
-            crate::takeover::advance_approval_copies(node, record, &mut changes.batch);
+            upcalls::advance_approval_copies(node, record, &mut changes.batch);
             node.records.write_times.insert(record, node.environment.get_monotonic_time());
         }
         // A takeover copies records whose writes the previous owner logged.
@@ -234,7 +233,7 @@ fn store_records(
             );
         }
     }
-    adopted.iter().for_each(|record| node.report_decision(record.get_next_instance()));
+    adopted.iter().for_each(|record| upcalls::report_decision(node, record.get_next_instance()));
     audit_lines.emit(node);
     Ok(adopted.len())
 }

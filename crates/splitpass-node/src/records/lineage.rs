@@ -17,7 +17,9 @@ use splitpass_protocol::{AccountId, Epochs, OperatorIndex, THRESHOLD, Timestamp}
 use super::storage::RecordRow;
 use super::{LoginRecord, MAX_RECENT_WRITES, RecentWrite, Record};
 use crate::Node;
-use crate::paxos::MAX_BALLOT_SKEW;
+
+/// The distance from an acceptor's time beyond which it refuses a ballot.
+pub const MAX_BALLOT_SKEW: Duration = Duration::from_secs(5);
 
 const MAX_LATEST_WRITES: usize = 4;
 

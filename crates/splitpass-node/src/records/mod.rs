@@ -27,7 +27,7 @@ pub(crate) use self::audit_backlog::StagedEvent;
 pub(crate) use self::audit_events::AuditEvent;
 pub use self::feed::{FeedCursor, FeedPage};
 pub use self::history::{History, ProviderWrites};
-pub use self::lineage::ExportedLineage;
+pub use self::lineage::{ExportedLineage, MAX_BALLOT_SKEW};
 pub use self::login_record::{EncryptedShare, LoginCredential, LoginRecord};
 pub use self::record::{Certificate, Decision, Record, RecordVersion, Vote};
 pub use self::share_copies::{KeyId, ShareCopy};

@@ -125,7 +125,7 @@ fn store_replacements(
     changes.commit()?;
     drop(guard);
     for PreparedRecord { record, .. } in replacements {
-        node.report_decision(record.get_next_instance());
+        crate::upcalls::report_decision(node, record.get_next_instance());
     }
     Ok(())
 }

@@ -96,7 +96,7 @@ impl Node {
     /// Counts the shares of the partitions that this node serves.
     pub fn count_shares(&self) -> ShareCounts {
         // First, so that the ranges include a partition whose takeover completes meanwhile.
-        let is_complete = self.is_ready();
+        let is_complete = crate::upcalls::is_ready(self);
         let total = self.records.index.sum_ranges(&self.list_served_ranges());
         ShareCounts {
             is_complete,
@@ -196,7 +196,7 @@ pub(super) async fn handle_peer_request(
         }
         PeerRequest::SendCopies => {
             // A pass covers only the partitions and shares that the node has at its start.
-            let has_all_shares = node.is_ready() && !node.is_awaiting_shares();
+            let has_all_shares = crate::upcalls::is_ready(node) && !node.is_awaiting_shares();
             match replication::run_pass(node, sender, Duration::ZERO).await {
                 Ok(()) if has_all_shares => Ok(PeerResponse::Done),
                 Ok(()) => Err(Refusal::NotReady("it lacks partitions or shares".to_owned())),

@@ -6,9 +6,9 @@ use splitpass_protocol::message::Refusal;
 use splitpass_protocol::{AccountId, OperatorIndex};
 
 use super::import::{Source, increment_account};
-use super::loss_epoch::has_loss_epoch;
 use super::source::export_page;
 use super::{ExportRequest, PeerRequest, PeerResponse};
+use crate::ownership::loss_epoch::has_loss_epoch;
 use crate::records::storage::RecordRow;
 use crate::records::{ExportedLineage, lineage};
 use crate::{Node, PeerError};

@@ -9,7 +9,6 @@ mod damage;
 mod fence;
 mod import;
 mod lineages;
-mod loss_epoch;
 pub(crate) mod lost_votes;
 mod messages;
 pub(crate) mod new_cluster;
@@ -34,7 +33,6 @@ use splitpass_protocol::store::StoreError;
 
 pub(crate) use self::approval_copies::{advance_approval_copies, send_approval_copy};
 pub(crate) use self::approval_repair::{fetch_pending_approvals, has_pending_approvals};
-pub(crate) use self::loss_epoch::SigningContext;
 pub use self::messages::{
     ApprovalCopy, AttemptWatermark, ExportRequest, ExportedApproval, OperatorState, PeerRequest,
     PeerResponse,

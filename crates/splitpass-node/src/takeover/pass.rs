@@ -22,7 +22,8 @@ use splitpass_protocol::store::StoreError;
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, Partition};
 
 pub(super) use self::precopy::probe_peers;
-use super::{PeerRequest, PeerResponse, call, fence, loss_epoch, new_cluster, precopy};
+use super::{PeerRequest, PeerResponse, call, fence, new_cluster, precopy};
+use crate::ownership::loss_epoch::compute_claim_epoch;
 use crate::ownership::partitions::{DataState, iter_partitions};
 use crate::ownership::{Claim, PartitionClaims, PartitionRange, SignedClaim};
 use crate::{Node, PeerError};
@@ -257,7 +258,7 @@ async fn prepare_claim(
     let mut epoch = 0;
     for (partition, sources) in partitions.iter_partitions().zip(&sources) {
         let recorded = node.lock_partition(partition).get_epochs();
-        let result = loss_epoch::compute_claim_epoch(node, recorded, sources.rule);
+        let result = compute_claim_epoch(node, recorded, sources.rule);
         epoch = epoch.max(result.map_err(TakeoverError::UntrustedTime)?);
     }
     let claim = Claim {

@@ -17,8 +17,9 @@ use splitpass_protocol::ticket::{TicketClaims, TicketError};
 use splitpass_protocol::{AccountId, NodeId, OperatorIndex, Partition};
 
 use crate::peer::build_variant_error;
+use crate::peer::{WriteRequest, WriteResponse};
 use crate::records::{History, Record};
-use crate::{Node, PeerError, PeerRequest, paxos};
+use crate::{Node, PeerError, PeerRequest};
 
 const CAP_WINDOW: Duration = Duration::from_secs(3600);
 /// Its holder counts all of its operator's tickets, and the part of each cap that rounding leaves to
@@ -327,11 +328,10 @@ async fn request_count(
     if node.is_serving(COUNTING_PARTITION) {
         return node.ticket_caps.count_for_operator(node, registrar, digest, has_share).await;
     }
-    let request =
-        PeerRequest::Write(paxos::PeerRequest::CountTicket { registrar, digest, has_share });
+    let request = PeerRequest::Write(WriteRequest::CountTicket { registrar, digest, has_share });
     let response = node.call_owner(node.operator, COUNTING_PARTITION, &request, COUNT_TIMEOUT);
     let error = match response.await {
-        Ok(paxos::PeerResponse::TicketCounted { is_new }) => return Ok(is_new),
+        Ok(WriteResponse::TicketCounted { is_new }) => return Ok(is_new),
         Err(PeerError::Refused(refusal @ Refusal::InvalidTicket(_))) => return Err(refusal),
         Ok(_) => build_variant_error(),
         Err(error) => error,

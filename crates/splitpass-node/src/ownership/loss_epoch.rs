@@ -9,8 +9,8 @@ use splitpass_protocol::message::Refusal;
 use splitpass_protocol::statement::{Certified, OperatorSignature, SessionClaims, Statement};
 use splitpass_protocol::{Epochs, THRESHOLD, Timestamp};
 
+use super::SourceRule;
 use crate::Node;
-use crate::ownership::SourceRule;
 
 /// Counting never reaches this epoch, and every Unix time in seconds since 2004 exceeds it.
 const MIN_LOSS_EPOCH: u32 = 1 << 30;
@@ -60,12 +60,12 @@ impl<'a> SigningContext<'a> {
 }
 
 /// Returns whether the `recorded` epochs of a partition show an accepted loss.
-pub(super) fn has_loss_epoch(recorded: &Epochs) -> bool {
+pub(crate) fn has_loss_epoch(recorded: &Epochs) -> bool {
     recorded.0.iter().any(|epoch| *epoch >= MIN_LOSS_EPOCH)
 }
 
 /// Returns the epoch of this node's next claim under `rule` to a partition with the epochs `recorded`.
-pub(super) fn compute_claim_epoch(
+pub(crate) fn compute_claim_epoch(
     node: &Node,
     recorded: Epochs,
     rule: SourceRule,

@@ -1,0 +1,38 @@
+//! Everything that a module uses of a higher one, by caller. See the table in the crate's root.
+
+use splitpass_protocol::account::Instance;
+use splitpass_protocol::store::StoreError;
+
+use crate::Node;
+use crate::records::Record;
+// `ownership`: a rollback voids what takeovers have stored, and an update of `cluster.json` is audited.
+pub(crate) use crate::{
+    records::{AuditEvent, StagedEvent},
+    repair::read_feeds,
+    stored_state::record_owner,
+    takeover::lost_votes::delete_proof,
+    takeover::new_cluster::{delete_declaration, is_declared_new},
+    takeover::succession::{get_claim_epoch, remove_predecessor},
+};
+// `paxos`: a reset approval has copies at the peers, for a takeover.
+pub(crate) use crate::takeover::{
+    ApprovalCopy, ExportedApproval, fetch_pending_approvals, has_pending_approvals,
+    send_approval_copy,
+};
+// `records`: these add their rows to the batch of an adoption.
+pub(crate) use crate::takeover::{advance_approval_copies, lost_votes::check_vote};
+
+/// For `records` and `repair`: the account's instances before `next_instance` are decided.
+pub(crate) fn report_decision(node: &Node, next_instance: Instance) {
+    node.paxos.complete_instances(next_instance);
+}
+
+/// For `records`: the tickets of a record that a takeover has copied count against their caps.
+pub(crate) fn count_copied_record(node: &Node, record: &Record) -> Result<(), StoreError> {
+    node.ticket_caps.count_copied_record(node, record)
+}
+
+/// For `ownership` and `shares`: readiness includes the end of all takeovers.
+pub(crate) fn is_ready(node: &Node) -> bool {
+    node.is_ready()
+}
