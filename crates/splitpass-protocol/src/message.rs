@@ -82,13 +82,15 @@ pub enum Request {
         /// A `reset` ticket, whose holder has signed [`crate::context::build_revocation_input`].
         proof: TicketProof,
     },
-    /// Answered by [`Response::SilentOperators`].
+    /// Answered by [`Response::SilentOperators`]. It precedes [`Self::GetPeerStatuses`].
     GetSilentOperators(AccountId),
     /// Half of a [`Self::Write`], which itself fits no datagram. Release 0.4.1 refuses it as invalid.
     WriteHalf(WriteHalf),
     /// Asks for what the client's `cluster.json` lacks. Answered by
     /// [`Response::ClusterUpdates`]. Release 0.4.1 refuses it as invalid.
     GetClusterUpdates(UpdatesRequest),
+    /// Answered by [`Response::PeerStatuses`]. Release 0.4.1 refuses it as invalid.
+    GetPeerStatuses(AccountId),
 }
 
 /// A proof that an attempt has opened the envelope, which needs no handshake to verify.
@@ -281,6 +283,19 @@ pub enum Response {
     SilentOperators([bool; OPERATOR_COUNT]),
     /// From [`crate::cluster::Cluster::build_updates_page`].
     ClusterUpdates(Option<UpdatesPage>),
+    /// One for each operator.
+    PeerStatuses([PeerStatus; OPERATOR_COUNT]),
+}
+
+/// What a node's heartbeats show about another operator's nodes for an account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum PeerStatus {
+    /// One of them has answered its last heartbeat, or has refused the connection.
+    Responsive,
+    /// Their last heartbeats have timed out.
+    Stalled,
+    /// They have answered no heartbeat for 10 s.
+    Silent,
 }
 
 /// The answer to a [`StartRequest`].
@@ -440,7 +455,7 @@ impl Request {
             Self::Release { account, .. }
             | Self::ProveAttempts { account, .. }
             | Self::RevokeTickets { account, .. } => Some(*account),
-            Self::GetSilentOperators(account) => Some(*account),
+            Self::GetSilentOperators(account) | Self::GetPeerStatuses(account) => Some(*account),
             Self::Confirm(certified) => Some(certified.statement.get_account()),
             Self::Authorize(request) => Some(request.account),
             Self::Write(request) => Some(request.authorization.statement.instance.account),

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use splitpass_crypto::{Digest, Signature};
 use splitpass_protocol::cluster::{Cluster, KeyPolicy, NodeAddress};
-use splitpass_protocol::message::Refusal;
+use splitpass_protocol::message::{PeerStatus, Refusal};
 use splitpass_protocol::store::LogPosition;
 use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::{NodeId, OPERATOR_COUNT, OperatorIndex, Partition, THRESHOLD};
@@ -43,6 +43,8 @@ pub(crate) struct Links {
 #[derive(Clone, Copy, Default)]
 struct Link {
     is_reachable: bool,
+    /// Whether the last heartbeat got neither a response nor a prompt error.
+    is_stalled: bool,
     /// The monotonic time of the last response, or of the first heartbeat if there was none.
     contact_time: Option<Duration>,
     /// False for the node that was drawn only to spread `cluster.json`.
@@ -57,6 +59,16 @@ struct Link {
 struct Target<'a> {
     address: &'a NodeAddress,
     partitions: Option<PartitionRange>,
+}
+
+impl Link {
+    fn get_status(&self, now: Duration) -> PeerStatus {
+        match self.contact_time.filter(|_| !self.is_reachable) {
+            Some(time) if time + MIN_OUTAGE_DURATION <= now => PeerStatus::Silent,
+            Some(_) if self.is_stalled => PeerStatus::Stalled,
+            _ => PeerStatus::Responsive,
+        }
+    }
 }
 
 impl Links {
@@ -95,18 +107,19 @@ impl Node {
         count_holders() >= THRESHOLD
     }
 
-    /// Returns whether neither the owner nor the holder of `partition` at `operator` has answered a
-    /// heartbeat for [`MIN_OUTAGE_DURATION`].
-    pub(crate) fn is_silent(&self, operator: OperatorIndex, partition: Partition) -> bool {
+    /// Returns, for each operator, the lower status of the owner and the holder of `partition`.
+    pub(crate) fn list_peer_statuses(&self, partition: Partition) -> [PeerStatus; OPERATOR_COUNT] {
         let (cluster, now) = (self.get_cluster(), self.environment.get_monotonic_time());
-        let addresses = [
-            cluster.get_owner(operator, partition),
-            self.get_holder(&cluster, operator, partition),
-        ];
-        let by_node = self.ownership.links.by_node.lock();
-        addresses.iter().all(|address| {
-            let link = by_node.get(&(operator, address.id)).filter(|link| !link.is_reachable);
-            link.and_then(|it| it.contact_time).is_some_and(|it| it + MIN_OUTAGE_DURATION <= now)
+        OperatorIndex::ALL.map(|operator| {
+            let addresses = [
+                cluster.get_owner(operator, partition),
+                self.get_holder(&cluster, operator, partition),
+            ];
+            let by_node = self.ownership.links.by_node.lock();
+            let [owner, holder] = addresses.map(|address| {
+                by_node.get(&(operator, address.id)).copied().unwrap_or_default().get_status(now)
+            });
+            owner.min(holder)
         })
     }
 
@@ -263,6 +276,7 @@ async fn send_heartbeat(
         .then_some((cluster_digest, response.claims_revision));
     }
     link.is_reachable = sample.is_some();
+    link.is_stalled = !link.is_reachable && round_trip >= HEARTBEAT_TIMEOUT / 2;
     link.contact_time = link.contact_time.filter(|_| !link.is_reachable).or(Some(sent_at));
     link.shares_partition = target.partitions.is_some();
     state.links.by_node.lock().insert(key, link);

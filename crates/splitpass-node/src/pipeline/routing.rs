@@ -3,8 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use splitpass_protocol::OperatorIndex;
-use splitpass_protocol::message::{Refusal, Reply, Request, Response};
+use splitpass_protocol::message::{PeerStatus, Refusal, Reply, Request, Response};
 use splitpass_protocol::transport::MAX_WRITE_HALF_BYTES;
 
 use crate::login::{self, Round};
@@ -97,10 +96,11 @@ impl Node {
                 Ok(Response::ShareStatus { missing_percent: self.get_missing_percent() })
             }
             Request::GetSilentOperators(account) => {
-                let partition = self.get_partition(&account);
-                Ok(Response::SilentOperators(
-                    OperatorIndex::ALL.map(|it| self.is_silent(it, partition)),
-                ))
+                let statuses = self.list_peer_statuses(self.get_partition(&account));
+                Ok(Response::SilentOperators(statuses.map(|it| it == PeerStatus::Silent)))
+            }
+            Request::GetPeerStatuses(account) => {
+                Ok(Response::PeerStatuses(self.list_peer_statuses(self.get_partition(&account))))
             }
             Request::GetStatus => Ok(Response::Status {
                 is_ready: self.can_join_quorum(),

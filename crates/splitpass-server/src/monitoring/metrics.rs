@@ -152,9 +152,10 @@ impl From<&Request> for RequestKind {
             Request::GetCluster | Request::GetClusterUpdates(_) | Request::GetApplicationKey(_) => {
                 Self::GetCluster
             }
-            Request::GetStatus | Request::GetShareStatus | Request::GetSilentOperators(_) => {
-                Self::GetStatus
-            }
+            Request::GetStatus
+            | Request::GetShareStatus
+            | Request::GetSilentOperators(_)
+            | Request::GetPeerStatuses(_) => Self::GetStatus,
         }
     }
 }
