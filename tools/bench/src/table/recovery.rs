@@ -19,14 +19,18 @@ pub(super) fn format_rebuilds(records: &RunRecords) -> String {
         let &((end_ms, served_count), (_, assigned_count)) = complete.or(samples.last())?;
         let period_ms = start_ms..end_ms;
         let duration_s = (end_ms - start_ms) as f64 / 1e3;
-        let rate = metrics.compute_rate(&period_ms, |name| name == "adopted_records_total");
+        let count_adopted = |time_ms| {
+            let samples = metrics.iter_samples("adopted_records_total");
+            samples.take_while(|sample| sample.0 <= time_ms).last().map_or(0.0, |sample| sample.1)
+        };
+        let account_count = count_adopted(end_ms) - count_adopted(start_ms);
         let get_rate =
             |prefix| record.machine.compute_rate(&period_ms, |it| it.starts_with(prefix));
         let other_cores = get_rate("cpu.busy") + get_rate("cpu.interrupts") - get_rate("own.cpu");
         let numbers = [
             duration_s,
-            rate * duration_s,
-            rate,
+            account_count,
+            account_count / duration_s,
             get_rate("own.cpu"),
             other_cores.max(0.0),
             get_rate("cpu.steal"),
