@@ -19,7 +19,7 @@ use splitpass_protocol::transport::{
 };
 
 use crate::relay::HINTS;
-use crate::{Host, Network, NodeName, ProcessId, RelayBehavior};
+use crate::{Host, Network, NodeName, ProcessId, RelayBehavior, trace};
 
 /// A node drops a packet that has waited this long for it to resume.
 const MAX_QUEUE_DURATION: Duration = Duration::from_secs(1);
@@ -231,9 +231,18 @@ impl Network {
         self: Arc<Self>,
         Transmission { carrier, destination, packet }: Transmission,
     ) -> Result<Option<ReplyPacket>, CarrierError> {
+        let id = packet.get_id();
+        let trace_packet = |describe: &dyn Fn() -> String| {
+            trace::print_event(&self.scheduler, destination, || {
+                let channel = trace::abbreviate(&id.channel);
+                format!("packet {channel}/{} by {carrier:?} {}", id.counter, describe())
+            });
+        };
         if !self.cross_link(Host::Client, Host::Node(destination)).await {
+            trace_packet(&|| "is lost".to_owned());
             return Ok(None);
         }
+        trace_packet(&|| "arrives".to_owned());
         let reply = match self.get_ingress(destination) {
             None => Err(CarrierError(Self::CONNECTION_REFUSED.to_owned())),
             Some((process, ingress)) => {
@@ -252,10 +261,15 @@ impl Network {
                 receiver.await.map_err(|_| CarrierError("connection reset".to_owned()))
             }
         };
-        match self.cross_link(Host::Node(destination), Host::Client).await {
-            true => reply,
-            false => Ok(None),
+        if !self.cross_link(Host::Node(destination), Host::Client).await {
+            trace_packet(&|| "loses its reply".to_owned());
+            return Ok(None);
         }
+        trace_packet(&|| match &reply {
+            Ok(reply) => format!("gets {}", trace::describe_reply_packet(reply.as_ref())),
+            Err(error) => format!("fails: {}", error.0),
+        });
+        reply
     }
 
     pub(crate) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {

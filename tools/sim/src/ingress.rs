@@ -17,7 +17,7 @@ use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::message::{Reply, Request};
 use splitpass_protocol::transport::{Hint, ReplyPacket, RequestPacket};
 
-use crate::{Call, Host, Network, NodeName, ProcessId};
+use crate::{Call, Host, Network, NodeName, ProcessId, trace};
 
 const SOURCE_ADDRESS: IpAddr = IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1));
 
@@ -93,7 +93,8 @@ impl SimulatedIngress {
 }
 
 impl Ingress for SimulatedIngress {
-    type RequestState = ();
+    /// The request's description, if it is traced.
+    type RequestState = Option<String>;
 
     fn get_node(&self) -> &Arc<Node> {
         &self.node
@@ -126,8 +127,19 @@ impl Ingress for SimulatedIngress {
         self.network.update_counts(|counts| counts.limited_request_count += 1);
     }
 
-    fn begin_request(&self, _: &Request) -> Result<(), Hint> {
-        Ok(())
+    fn begin_request(&self, request: &Request) -> Result<Option<String>, Hint> {
+        let description = trace::describe_if_enabled(|| Some(trace::describe_request(request)));
+        if let Some(request) = &description {
+            trace::print_event(&self.network.scheduler, self.name, || format!("begins {request}"));
+        }
+        Ok(description)
+    }
+
+    fn end_request(&self, description: Option<String>, reply: &Reply) {
+        if let Some(request) = description {
+            let describe = || format!("ends {request} -> {}", trace::describe_reply(reply));
+            trace::print_event(&self.network.scheduler, self.name, describe);
+        }
     }
 
     /// Passes a request that the node has opened to the network's interceptor, if there is one.

@@ -21,6 +21,7 @@ mod relay;
 pub mod scenario;
 mod scheduler;
 mod simulation;
+mod trace;
 pub mod workload;
 
 pub use carriers::{PacketFuture, PacketInterceptor, Transmission, Udp};

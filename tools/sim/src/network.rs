@@ -15,7 +15,9 @@ use splitpass_protocol::message::Request;
 use splitpass_protocol::{NodeId, OperatorIndex};
 
 use crate::ingress::SimulatedIngress;
-use crate::{PacketFuture, PacketInterceptor, ProcessId, RelayBehavior, Scheduler, Transmission};
+use crate::{
+    PacketFuture, PacketInterceptor, ProcessId, RelayBehavior, Scheduler, Transmission, trace,
+};
 
 /// The address of a node's machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -353,6 +355,10 @@ impl Network {
     async fn exchange(self: Arc<Self>, call: Call) -> Result<Vec<u8>, NetworkError> {
         let (source, destination) = (call.source, Host::Node(call.destination));
         self.traverse_link(source, destination).await;
+        let (name, is_from_peer) = (call.destination, source != Host::Client);
+        let description = trace::describe_if_enabled(|| {
+            trace::describe_peer_request(&call.request).filter(|_| is_from_peer)
+        });
         let response = match self.get_listener(call.destination) {
             None => Err(NetworkError(Self::CONNECTION_REFUSED.to_owned())),
             Some((process, node)) => {
@@ -370,6 +376,12 @@ impl Network {
                 receiver.await.map_err(|_| NetworkError("connection reset".to_owned()))
             }
         };
+        if let Some(request) = description {
+            trace::print_event(&self.scheduler, name, || match &response {
+                Ok(bytes) => format!("{request} -> {}", trace::describe_peer_response(bytes)),
+                Err(error) => format!("{request} fails: {error}"),
+            });
+        }
         self.traverse_link(destination, source).await;
         response
     }
