@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures::FutureExt as _;
 use futures::future::BoxFuture;
 use splitpass_crypto::{StartJob, StartOutput, Zeroizing, evaluate_batch};
+use splitpass_protocol::AccountId;
 use splitpass_protocol::cluster::{Cluster, OperatorKeys};
 use splitpass_protocol::message::{FinishRequest, Refusal, Response, StartRequest, StartResponse};
 use splitpass_protocol::statement::Statement;
@@ -101,6 +102,12 @@ pub(crate) async fn serve_round(node: &Arc<Node>, round: Round) -> Result<Respon
 
 async fn join_results<T>(results: Vec<PendingResults<T>>) -> Vec<(T, Result<Response, Refusal>)> {
     futures::future::join_all(results).await.into_iter().flatten().collect()
+}
+
+impl Round {
+    pub(crate) fn is_start_of(&self, account: &AccountId) -> bool {
+        matches!(self, Self::Start { request, .. } if request.account == *account)
+    }
 }
 
 impl Context {

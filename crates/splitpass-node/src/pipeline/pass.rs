@@ -237,6 +237,14 @@ impl<I: Ingress> Pass<'_, I> {
             (None, Request::Finish(request)) if is_local => {
                 return self.rounds.push((exchange, Round::Finish(request)));
             }
+            // A task would run after this pass's later starts, and undo a retry's reservation.
+            (None, Request::Release { account, attempt })
+                if is_local
+                    && !self.rounds.iter().any(|(_, round)| round.is_start_of(&account)) =>
+            {
+                let reply = node.build_reply(login::release(node, account, attempt));
+                return exchange.end(self.ingress, &reply, &node.environment.generate_bytes());
+            }
             (None, Request::CheckSession(token)) if is_local => {
                 return self.checks.push((exchange, token));
             }

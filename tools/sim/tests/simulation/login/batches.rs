@@ -66,3 +66,25 @@ fn invalid_start_affects_no_other_start_of_its_batch() {
     assert!(matches!(result, Err(Refusal::InvalidRequest(_))), "{result:?}");
     assert_eq!((evaluation_count, fixture.count_attempts()[0]), (3, 3));
 }
+
+/// A client releases its reservation before it retries, and a backlog puts both into one batch.
+#[test]
+fn release_does_not_cancel_the_reservation_of_a_later_start_in_its_batch() {
+    let fixture = create_fixture(3);
+    fixture.add_attempts(OPEN_LIMIT - 1);
+    let [guess, other_guess] = [(); 2].map(|()| fixture.prepare_guess(PASSWORD));
+    let release = Request::Release { account: fixture.account, attempt: guess.get_attempt() };
+    let [start, other_start] = [guess, other_guess].map(|mut guess| {
+        guess.request.claim_reservation = false;
+        Request::Start(guess.request)
+    });
+    fixture.send(ALL[0], &start).expect("one entry is free");
+
+    let retry = async {
+        fixture.simulation.sleep(BATCH_DELAY / 2).await;
+        fixture.guesser.send_request(ALL[0], &start).await
+    };
+    let (_, result) = fixture.block_on(join(fixture.guesser.send_request(ALL[0], &release), retry));
+    result.expect("one entry is free");
+    assert_eq!(fixture.send(ALL[0], &other_start), Err(Refusal::Busy));
+}
