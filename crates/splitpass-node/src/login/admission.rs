@@ -70,6 +70,8 @@ struct Reservation {
     /// Its class is the part that the reservation occupies.
     access: Access,
     expiry: Duration,
+    /// Whether [`Queue::take_unchecked`] has returned it.
+    is_checked: bool,
 }
 
 struct Waiter {
@@ -176,6 +178,18 @@ impl Queues {
         output
     }
 
+    /// Returns whether `attempt` has a reservation at the monotonic time `now`.
+    pub(super) fn has_reservation(
+        &self,
+        account: &AccountId,
+        attempt: &AttemptId,
+        now: Duration,
+    ) -> bool {
+        let shard = self.get_shard(account).lock();
+        let reservation = shard.get(account).and_then(|queue| queue.find_reservation(attempt));
+        reservation.is_some_and(|it| it.expiry > now)
+    }
+
     /// Frees the memory of abandoned reservations. It needs no account lock.
     pub(super) async fn remove_expired(&self, now: Duration, pacer: &mut Pacer<'_>) {
         for shard in &self.shards {
@@ -252,6 +266,13 @@ impl Queue {
         })
     }
 
+    /// Returns each reservation's attempt once. Its login may have succeeded without this operator, and
+    /// its client may have exited before it could release the reservation.
+    pub(super) fn take_unchecked(&mut self) -> impl Iterator<Item = AttemptId> {
+        (self.reservations.iter_mut())
+            .filter_map(|it| (!std::mem::replace(&mut it.is_checked, true)).then_some(it.attempt))
+    }
+
     /// Serves the oldest start first, but overdue ones last: in a lasting overload their clients would
     /// time out with the capacity. Ages are whole seconds, so that the operators rarely disagree.
     fn serve_waiters(&mut self, log: &AttemptLog, limits: &Limits, now: Now) {
@@ -283,7 +304,7 @@ impl Queue {
 
     fn reserve(&mut self, attempt: AttemptId, access: Access, now: Now) {
         let expiry = now.monotonic_time + RESERVATION_LIFETIME;
-        self.reservations.push(Reservation { attempt, access, expiry });
+        self.reservations.push(Reservation { attempt, access, expiry, is_checked: false });
     }
 
     fn find_reservation(&self, attempt: &AttemptId) -> Option<&Reservation> {

@@ -1,4 +1,5 @@
-//! Asks the peers whether this node's unconfirmed attempts proved the password elsewhere.
+//! Asks the peers whether this node's unconfirmed attempts, and the reservations that block a start,
+//! proved the password elsewhere.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -49,18 +50,27 @@ struct Check {
     delay: Duration,
 }
 
-/// One round's state for one attempt that is still in the log.
+/// One round's state for one attempt that is still in the log, or has a reservation.
 struct PeerQuery {
     check: Check,
     /// Whether every context of the attempt has expired, so that no peer can still confirm it.
     is_final: bool,
-    /// Whether the attempt has no entry, but a residual evaluation.
-    is_residual: bool,
+    holding: Holding,
     signatures: Vec<OperatorSignature>,
     /// For a residual evaluation: the credential that the attempt has proved to each of these peers.
     credentials: Vec<(OperatorIndex, CredentialId)>,
     client_signatures: Vec<ClientSignature>,
     answer_count: usize,
+}
+
+/// What an attempt occupies at this node.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Holding {
+    Entry,
+    /// A residual evaluation, and no entry.
+    Residual,
+    /// Only a reservation.
+    Reservation,
 }
 
 impl Schedule {
@@ -93,7 +103,7 @@ impl Schedule {
     }
 }
 
-/// Schedules a check of an entry that has no handshake at this node.
+/// Schedules a check of an entry or a reservation that has no handshake at this node.
 pub(super) fn schedule(node: &Node, confirmation: Confirmation) {
     let check = Check { confirmation, delay: FIRST_DELAY };
     node.login.checks.insert(node.environment.get_monotonic_time(), check);
@@ -146,9 +156,9 @@ async fn run_round(node: &Arc<Node>, limits: &Limits, now: Duration, pacer: &mut
         for query in queries {
             let may_verify =
                 query.signatures.len() >= THRESHOLD || !query.client_signatures.is_empty();
-            match query.is_residual {
-                true => finish_residual_query(node, &query),
-                false => finish_query(node, &cluster, query),
+            match query.holding {
+                Holding::Residual => finish_residual_query(node, &query),
+                Holding::Entry | Holding::Reservation => finish_query(node, &cluster, query),
             }
             pacer.add_cost(if may_verify { QUORUM_COST } else { CHECK_COST }).await;
         }
@@ -169,13 +179,24 @@ fn begin_query(node: &Node, limits: &Limits, check: Check) -> Option<PeerQuery> 
         return None;
     }
     let residual = log.iter_residual().filter(|it| it.attempt == key.attempt);
-    let expiry = entry.map(Entry::get_expiry).or(residual.map(|it| it.get_expiry()).max())?;
-    let age = expiry.abs_diff(node.get_aging_stamp() + limits.attempt_lifetime);
-    let is_final = age > 2 * limits.context_lifetime + FIRST_DELAY;
+    let expiry = entry.map(Entry::get_expiry).or(residual.map(|it| it.get_expiry()).max());
+    let (account, now) = (&check.confirmation.account, node.environment.get_monotonic_time());
+    let holding = match (entry, expiry) {
+        (Some(_), _) => Holding::Entry,
+        (None, Some(_)) => Holding::Residual,
+        _ if node.login.admission.has_reservation(account, &key.attempt, now) => {
+            Holding::Reservation
+        }
+        _ => return None,
+    };
+    let is_final = expiry.is_some_and(|expiry| {
+        let age = expiry.abs_diff(node.get_aging_stamp() + limits.attempt_lifetime);
+        age > 2 * limits.context_lifetime + FIRST_DELAY
+    });
     Some(PeerQuery {
         check,
         is_final,
-        is_residual: entry.is_none(),
+        holding,
         credentials: Vec::new(),
         signatures: Vec::new(),
         client_signatures: Vec::new(),
@@ -188,8 +209,13 @@ fn begin_query(node: &Node, limits: &Limits, check: Check) -> Option<PeerQuery> 
 async fn ask_peers(node: Arc<Node>, mut queries: Vec<PeerQuery>) -> Vec<PeerQuery> {
     let build_request = |it| PeerRequest::GetProvedCredentials(list_attempts(it));
     let (signatures, credentials) = join(
-        call_peers(&node, &queries, |it, _| !it.is_residual, PeerRequest::SignConfirmations),
-        call_peers(&node, &queries, |it, _| it.is_residual, build_request),
+        call_peers(
+            &node,
+            &queries,
+            |it, _| it.holding != Holding::Residual,
+            PeerRequest::SignConfirmations,
+        ),
+        call_peers(&node, &queries, |it, _| it.holding == Holding::Residual, build_request),
     )
     .await;
     for (operator, indices, result) in signatures {
@@ -205,10 +231,13 @@ async fn ask_peers(node: Arc<Node>, mut queries: Vec<PeerQuery>) -> Vec<PeerQuer
             queries[index].credentials.extend(credential.map(|it| (operator, it)));
         }
     }
-    let is_asked = |query: &PeerQuery, operator| match query.is_residual {
-        true => query.credentials.iter().any(|it| it.0 == operator && !query.has_quorum(it.1)),
+    let is_asked = |query: &PeerQuery, operator| match query.holding {
+        Holding::Reservation => false,
+        Holding::Residual => {
+            query.credentials.iter().any(|it| it.0 == operator && !query.has_quorum(it.1))
+        }
         // Three signatures that have not ended an earlier round may be forged.
-        false => {
+        Holding::Entry => {
             (query.signatures.len() < THRESHOLD || query.check.delay > FIRST_DELAY)
                 && query.signatures.iter().any(|it| it.operator == operator)
         }
@@ -275,6 +304,8 @@ fn finish_query(node: &Node, cluster: &Cluster, query: PeerQuery) {
             == Ok(true)
     {
         node.login.counters.count_peer_confirmation();
+    } else if query.holding == Holding::Reservation {
+        schedule(node, confirmation);
     } else if signature_count + silent_count >= THRESHOLD {
         reschedule(node, confirmation, UNREACHABLE_DELAY);
     } else if !is_final {

@@ -399,6 +399,10 @@ impl Start {
             match admission::compute_retry_delay(node, &admission_request, &log, limits) {
                 Some(retry_after_s) => Ok(Decision::Throttle { retry_after_s }),
                 None if self.may_wait => {
+                    for attempt in queue.take_unchecked() {
+                        let key = EntryKey { attempt, version: record.version };
+                        super::peer_check::schedule(node, key.to_confirmation(*account));
+                    }
                     queue.add_waiter(&admission_request).map(Decision::Wait).ok_or(Refusal::Busy)
                 }
                 None => Err(Refusal::Busy),

@@ -68,3 +68,24 @@ fn account_at_twice_its_capacity_keeps_most_of_its_rate_and_no_entry() {
         assert_eq!(entry_counts, [0; 5], "seed {seed}");
     }
 }
+
+/// A command exits with its result, and a page navigates, before a distant operator's reservation arrives.
+#[test]
+fn reservation_of_a_completed_login_does_not_block_the_next_one_until_it_expires() {
+    let fixture = Fixture::new(4);
+    fixture.add_attempts(OPEN_LIMIT - 1);
+    let mut completed = fixture.open_handshakes(&ALL[..3]);
+    completed.request.claim_reservation = false;
+    fixture.send(ALL[3], &Request::Start(completed.request.clone())).expect("one entry is free");
+    let start_time = fixture.get_time();
+    for operator in &ALL[..3] {
+        fixture.finish(&completed, *operator).expect("the password is correct");
+    }
+
+    let client = crate::support::create_client(&fixture.simulation, &[2, 3, 4]);
+    let request = Default::default();
+    let login = client.login(USERNAME, PASSWORD, &request, Default::default());
+    fixture.block_on(login).expect("the account is under its limit");
+    let duration = fixture.get_time() - start_time;
+    assert!(duration < 2 * SECOND, "the login took {duration:?}");
+}
