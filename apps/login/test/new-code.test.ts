@@ -86,6 +86,48 @@ describe("the new recovery code", { concurrency: CONCURRENCY }, () => {
     await assertShowsValidCode(page, email);
   });
 
+  for (const evidence of ["the new code", "a link"]) {
+    it(`is no longer called valid after a second reset by ${evidence} with an unknown outcome`, async () => {
+      await using device = await deployment.createDevice();
+      const { email, recoveryCode } = await deployment.createUser();
+      const isLink = evidence === "a link";
+      const page = await device.open(
+        isLink ? await deployment.requestLink("forgot-password", email) : "/recover",
+      );
+      await page.route("**/api/login", (route) => route.abort());
+      await submitForm(page, "Set the password", {
+        ...(!isLink && { "E-mail address": email, "Recovery code": recoveryCode }),
+        "New password": NEW_PASSWORD,
+      });
+      await waitForResult(page);
+      const firstCode = await page.locator("code").innerText();
+
+      // An earlier cut precedes the write, and so changes nothing.
+      for (let cutIndex = 0, result = ""; !result.includes("may have been set"); cutIndex++) {
+        assert.match(await page.locator("main").innerText(), /Save this new recovery code/);
+        let index = 0;
+        void device.network.cutAfter((path) => !path.startsWith("/api/") && index++ === cutIndex);
+        await submitForm(page, "Set the password", {
+          ...(!isLink && { "Recovery code": firstCode }),
+          "New password": THIRD_PASSWORD,
+        });
+        result = await waitForResult(page);
+        assert.ok(device.network.isCut, result);
+        device.network.restore();
+      }
+      const text = await page.locator("main").innerText();
+      assert.match(text, /may have replaced this recovery code/);
+      assert.doesNotMatch(text, /Save this new recovery code/);
+      // It is still the valid one if the write did not commit.
+      assert.equal(await page.locator("code").innerText(), firstCode);
+
+      await submitForm(page, "Set the password");
+      assert.match(await waitForResult(page), /^error: Your password was set/);
+      assert.match(await page.locator("main").innerText(), /Save this new recovery code/);
+      await assertShowsValidCode(page, email);
+    });
+  }
+
   it("stays on the page, which does not call the old one wrong, after another password", async () => {
     await using device = await deployment.createDevice();
     const { email, recoveryCode } = await deployment.createUser();

@@ -36,6 +36,16 @@ const MESSAGES: Record<ApiError["code"] | SplitpassError["code"], string> = {
 /** An error whose message is for the user. */
 export class FormError extends Error {}
 
+/** A failure that has left a flow in `state`. */
+export class InterruptionError extends FormError {
+  constructor(
+    readonly state: string,
+    cause: string,
+  ) {
+    super(`${state} ${cause} Submit the form again to finish.`);
+  }
+}
+
 /** No response arrived, so the request may or may not have been executed. */
 class NetworkError extends FormError {
   constructor() {
@@ -91,7 +101,7 @@ export function explainInterruption(state: string): (error: unknown) => never {
     const cause = hasCode(error, "rate_limited", "throttled")
       ? `There were too many attempts, so wait ${formatDelay(error)}.`
       : "The connection or the service failed.";
-    throw new FormError(`${state} ${cause} Submit the form again to finish.`);
+    throw new InterruptionError(state, cause);
   };
 }
 

@@ -10,6 +10,7 @@ import {
   explainWrongCredentials,
   FormError,
   hasCode,
+  InterruptionError,
   post,
 } from "./api.js";
 import { announceSession, hasOtherTabLoggedIn } from "./tab.js";
@@ -55,6 +56,11 @@ export class ExistingPasswordError extends FormError {
       "You have already chosen a password. Enter that one, or a new one with the recovery code.",
     );
   }
+}
+
+/** Returns whether the flow that threw `error` may have set a password, with a new recovery code. */
+export function mayHaveSetPassword(error: unknown): boolean {
+  return error instanceof InterruptionError && error.state === MAY_BE_SET;
 }
 
 let loadingClient: Promise<Client> | undefined;

@@ -6,7 +6,7 @@ import { useEffect, useState } from "preact/hooks";
 import { type AccountSummary, isCodeSettled, type MailKind } from "../../protocol.js";
 import { explainInterruption, hasCode, post } from "../api.js";
 import { Form, View } from "../components.js";
-import { confirmRecoveryCode, type LoginResult } from "../flows.js";
+import { confirmRecoveryCode, type LoginResult, mayHaveSetPassword } from "../flows.js";
 import { keepCode, loadKeptCode, useSession } from "../tab.js";
 
 /** Continues to `returnPath`, but first makes sure that the user has a recovery code. */
@@ -92,14 +92,35 @@ export function CodeText({ code, email }: { code: string; email: string }) {
   );
 }
 
+export interface NewCode {
+  code: string;
+  email: string;
+  /** Whether a later write has an unknown outcome. */
+  mayBeReplaced?: boolean;
+}
+
 /** A form that has created a recovery code shows it while the login that follows fails. */
-export function NewCodeNotice({ code, email }: { code: string; email: string }) {
+export function NewCodeNotice({ code, email, mayBeReplaced }: NewCode) {
   return (
     <>
-      <p>Save this new recovery code. Any earlier one no longer works.</p>
+      <p>
+        {mayBeReplaced
+          ? "A later submission may have replaced this recovery code. Keep it until this page shows a newer one."
+          : "Save this new recovery code. Any earlier one no longer works."}
+      </p>
       <CodeText code={code} email={email} />
     </>
   );
+}
+
+/** Returns a form's `NewCodeNotice`, and the function that each failed submission must call. */
+export function useNewCodeNotice() {
+  const [newCode, setNewCode] = useState<NewCode>();
+  function recordFailure(error: unknown, createdCode?: NewCode): void {
+    if (createdCode) setNewCode(createdCode);
+    else if (mayHaveSetPassword(error)) setNewCode((it) => it && { ...it, mayBeReplaced: true });
+  }
+  return { notice: newCode && <NewCodeNotice {...newCode} />, recordFailure };
 }
 
 function RecoveryCodeView({ code, ...props }: CodeProps & { code: string }) {

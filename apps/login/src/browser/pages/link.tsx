@@ -21,7 +21,7 @@ import {
   redeemLink,
   setPassword,
 } from "../flows.js";
-import { completeLogin, NewCodeNotice } from "./completion.js";
+import { completeLogin, type NewCode, useNewCodeNotice } from "./completion.js";
 
 type Details = Api["link/inspect"][1];
 
@@ -115,20 +115,20 @@ function PasswordView({
   needsRecoveryCode,
 }: Details & { link: string }) {
   const [hasCodeField, setHasCodeField] = useState(needsRecoveryCode);
-  const [newCode, setNewCode] = useState<string>();
-  const notice = newCode && <NewCodeNotice code={newCode} email={email} />;
+  const { notice, recordFailure } = useNewCodeNotice();
   function submit(getValue: (name: string) => string) {
     const password = getValue("new-password");
     checkNewPassword(password, email);
-    let createdCode: string | undefined;
+    let createdCode: NewCode | undefined;
     return finishLink(
       link,
       password,
       { purpose: "password", returnPath },
-      () => setPassword(link, password, getValue("code"), (code) => (createdCode = code)),
+      () =>
+        setPassword(link, password, getValue("code"), (code) => (createdCode = { code, email })),
       notice,
     ).catch((error: unknown) => {
-      if (createdCode) setNewCode(createdCode);
+      recordFailure(error, createdCode);
       if (error instanceof ExistingPasswordError) setHasCodeField(true);
       throw error;
     });

@@ -1,7 +1,7 @@
 // The pages for a user who is not logged in.
 
 import type { ComponentChildren, VNode } from "preact";
-import { useRef, useState } from "preact/hooks";
+import { useRef } from "preact/hooks";
 import { SplitpassError } from "splitpass";
 
 import { getPagePath } from "../../protocol.js";
@@ -19,7 +19,13 @@ import {
   type Migration,
   recover,
 } from "../flows.js";
-import { CodeText, completeLogin, NewCodeNotice, requestLink } from "./completion.js";
+import {
+  CodeText,
+  completeLogin,
+  NewCodeNotice,
+  requestLink,
+  useNewCodeNotice,
+} from "./completion.js";
 
 interface Props {
   returnPath: string;
@@ -102,7 +108,7 @@ export function ForgotPasswordPage({ returnPath }: Props) {
 
 export function RecoverPage({ returnPath }: Props) {
   const lastReset = useRef<CompletedReset>(undefined);
-  const [notice, setNotice] = useState<VNode>();
+  const { notice, recordFailure } = useNewCodeNotice();
   async function submit(getValue: (name: string) => string) {
     const email = getValue("email");
     const reset = await recover(
@@ -110,18 +116,21 @@ export function RecoverPage({ returnPath }: Props) {
       getValue("code"),
       getValue("new-password"),
       lastReset.current,
-    );
+    ).catch((error: unknown) => {
+      recordFailure(error);
+      throw error;
+    });
     lastReset.current = reset;
-    const newCode = <NewCodeNotice code={reset.recoveryCode} email={email} />;
+    const newCode = { code: reset.recoveryCode, email };
     const result = await logInAfterReset(reset).catch((error: unknown) => {
-      setNotice(newCode);
+      recordFailure(error, newCode);
       throw error;
     });
     if (!("refusal" in result)) return completeLogin(result, returnPath);
     const state = (
       <>
         <p>{IS_SET}</p>
-        {newCode}
+        <NewCodeNotice {...newCode} />
       </>
     );
     if (result.refusal !== "suspended") {
