@@ -69,6 +69,10 @@ impl AccessRules {
                 let mut names = text.split(|it| "\"',;|/ []{}".contains(it));
                 Ok(names.any(|name| BANNED_STATUSES.iter().any(|it| it.eq_ignore_ascii_case(name))))
             }
+            // The source may test `active` or `active IS NOT FALSE`, which differ for null.
+            Rule::BanIf(false) | Rule::Status if is_null(text) => {
+                Err(FormatError::NullState(escape_name(name)))
+            }
             _ if is_null(text) => Ok(false),
             Rule::BanIf(banned_value) => match parse_boolean(text) {
                 Some(value) => Ok(value == banned_value),

@@ -93,8 +93,13 @@ pub enum FormatError {
          --ignore-columns '{0}'"
     )]
     UnknownColumns(String),
-    #[error("`{0}` must be true or false, yes or no, 1 or 0, or empty")]
+    #[error("`{0}` must be true or false, yes or no, or 1 or 0")]
     Boolean(String),
+    #[error(
+        "`{0}` is null or empty, so the user may be banned; export a value, as with SQL's \
+         COALESCE"
+    )]
+    NullState(String),
     #[error("`{0}` is no date, or an ambiguous one; export it like 2030-12-31")]
     Date(String),
     #[error("`{0}` is no known status; export it as `active` or `disabled`")]

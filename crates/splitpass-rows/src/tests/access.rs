@@ -32,7 +32,8 @@ fn read_column(name: &str, value: &str) -> Result<bool, FormatError> {
 fn every_kind_of_ban_suspends_its_user() {
     for (name, banned_value, active_value) in [
         ("is_active", "f", "t"),
-        ("isActive", "0", ""),
+        ("isActive", "0", "1"),
+        ("disabled", "1", ""),
         ("Enabled", "N", "Y"),
         ("blocked", "true", "false"),
         ("deactivated", "1", "0"),
@@ -78,6 +79,18 @@ fn a_ban_that_cannot_be_read_rejects_its_row() {
     }
     assert_eq!(read_column("active", "nein"), Err(FormatError::Boolean("active".to_owned())));
     assert_eq!(read_column("status", "1"), Err(FormatError::Status("status".to_owned())));
+}
+
+#[test]
+fn a_null_in_a_column_that_permits_the_login_rejects_its_row() {
+    for name in ["active", "is_enabled", "approved", "status"] {
+        let expected = Err(FormatError::NullState(name.to_owned()));
+        for value in ["", "NULL", "\\N"] {
+            assert_eq!(read_column(name, value), expected, "{name} = {value}");
+        }
+        let text = format!(r#"{{"id":1,"hash":"x","email":"a@b.c","{name}":null}}"#);
+        assert_eq!(read_access(&text, &[]), expected);
+    }
 }
 
 #[test]
