@@ -1,10 +1,15 @@
 //! `oidc` against real nodes and two instances of the login service, with TLS and their own relays.
 
 use std::fs::{self, File};
+use std::io::{Read as _, Write as _};
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
+use std::sync::Arc;
 
 use rustix::process::{Pid, Signal, kill_process};
+use rustls::pki_types::{CertificateDer, pem::PemObject as _};
+use rustls::{ClientConnection, StreamOwned};
 use serde_json::{Value, json};
 use splitpass_testkit::{CommandOutput, TestCluster, get_binary_path, run_command, wait_until};
 
@@ -35,7 +40,7 @@ impl Deployment {
         let certified = rcgen::generate_simple_self_signed(["localhost".to_owned()])?;
         fs::write(directory.join("tls.pem"), certified.cert.pem())?;
         let mut key_file = tempfile::NamedTempFile::new_in(&directory)?;
-        std::io::Write::write_all(&mut key_file, certified.signing_key.serialize_pem().as_ref())?;
+        key_file.write_all(certified.signing_key.serialize_pem().as_ref())?;
         key_file.persist(directory.join("tls.key"))?;
 
         let addresses = [(); 2].map(|()| cluster.reserve_address());
@@ -103,6 +108,18 @@ impl Deployment {
         Ok(instance)
     }
 
+    fn connect(&self, index: usize) -> anyhow::Result<StreamOwned<ClientConnection, TcpStream>> {
+        let mut roots = rustls::RootCertStore::empty();
+        roots.add(CertificateDer::from_pem_file(self.directory.join("tls.pem"))?)?;
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let config = rustls::ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        let connection = ClientConnection::new(Arc::new(config), "localhost".try_into()?)?;
+        Ok(StreamOwned::new(connection, TcpStream::connect(&self.addresses[index])?))
+    }
+
     fn run_bench(&self, arguments: &str) -> CommandOutput {
         let mut command = Command::new(env!("CARGO_BIN_EXE_splitpass-bench"));
         command.args(arguments.split_whitespace()).current_dir(&self.directory);
@@ -160,6 +177,31 @@ fn a_rolling_restart_fails_no_login_refresh_or_userinfo_call() -> anyhow::Result
         let results = &summary["operations"][kind]["results"];
         assert_eq!(*results, json!({ "ok": expected_count }), "{kind}: {}", summary["failures"]);
     }
+    Ok(())
+}
+
+#[test]
+fn a_request_that_crosses_the_end_of_an_idle_connection_is_served() -> anyhow::Result<()> {
+    const REQUEST: &[u8] = b"GET /healthz HTTP/1.1\r\nhost: localhost\r\n\r\n";
+    let deployment = Deployment::create()?;
+    let mut instance = deployment.start_instance(0)?;
+    let mut stream = deployment.connect(0)?;
+    stream.write_all(REQUEST)?;
+    let mut first_response = Vec::new();
+    while !first_response.ends_with(b"ok\n") {
+        let mut byte = [0];
+        stream.read_exact(&mut byte)?;
+        first_response.extend(byte);
+    }
+
+    kill_process(Pid::from_child(&instance.0), Signal::TERM)?;
+    // The client sends its request before it has read whatever the instance sends at its stop.
+    stream.sock.peek(&mut [0])?;
+    stream.write_all(REQUEST)?;
+    let response = std::io::read_to_string(stream)?;
+    assert!(response.contains("HTTP/1.1 200 OK") && response.ends_with("ok\n"), "{response:?}");
+    assert!(response.contains("connection: close"), "{response:?}");
+    assert!(instance.0.wait()?.success());
     Ok(())
 }
 

@@ -1,13 +1,18 @@
 //! Accepts connections, and runs TLS and HTTP on them.
 
 use std::convert::Infallible;
+use std::io::Cursor;
 use std::net::IpAddr;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use axum::response::Response;
 use http::header::CONNECTION;
-use http::{HeaderValue, Version};
+use http::{HeaderValue, Request, Version};
+use hyper::body::Incoming;
 use hyper::server::conn::{http1, http2};
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
@@ -16,7 +21,7 @@ use rustls::server::NoServerSessionStorage;
 use rustls::sign::SingleCertAndKey;
 use rustls::{CipherSuite, ServerConfig};
 use splitpass_server::service::{accept_connection, load_certified_key};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt as _, AsyncWrite, AsyncWriteExt as _};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -40,8 +45,12 @@ const BROWSER_IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 /// The idle timeout while few connections are free, or before a connection's first request.
 const SHORT_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long an idle HTTP/1.1 connection stays open after a stop, for its client to use it once more
-/// and learn of the stop. A request that crosses the close is lost, and a long idle pool rarely sends one.
-const DRAIN_DELAY: Duration = Duration::from_secs(2);
+/// and get `Connection: close`, and again after [`CLOSING_NOTICE`].
+const DRAIN_DELAY: Duration = Duration::from_secs(1);
+/// HTTP/1.1 has no GOAWAY, and a request that crosses a close is lost. A pool discards an idle
+/// connection that receives anything, and a request that crosses this interim response is still
+/// served (RFC 9110, section 15.2). See `journal/bug-login-06-request-crosses-close.md`.
+const CLOSING_NOTICE: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
 /// How long a closing connection waits for its responses.
 pub const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_HEADER_BYTES: u32 = 20 << 10;
@@ -118,54 +127,99 @@ async fn serve_http(
     address: IpAddr,
     is_http2: bool,
 ) {
-    let last_request_time = Mutex::new(None);
     let has_proxy = server.service.config.tls.is_none() || server.is_trusted_proxy(address);
-    let service = service_fn(|request: http::Request<_>| {
-        *last_request_time.lock() = Some(Instant::now());
-        let (server, version) = (Arc::clone(&server), request.version());
-        async move {
-            let mut response = serve_request(&server, address, request).await;
-            if version == Version::HTTP_11 && server.service.shutdown.is_cancelled() {
-                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
-            } else if version == Version::HTTP_11 && has_proxy {
-                response.headers_mut().insert("keep-alive", KEEP_ALIVE_HEADER);
-            }
-            Ok::<_, Infallible>(response)
-        }
+    let state = Arc::new(ConnectionState {
+        last_request_time: Mutex::new(None),
+        is_closing: AtomicBool::new(false),
+        is_reusable: AtomicBool::new(true),
+        server,
+        address,
+        has_proxy,
     });
+    let create_service = || service_fn(|request| Box::pin(Arc::clone(&state).respond(request)));
     let idle_timeout = if has_proxy { PROXY_IDLE_TIMEOUT } else { BROWSER_IDLE_TIMEOUT };
-    let end = async {
-        let idleness = wait_until_idle(&server, &last_request_time, idle_timeout);
-        let is_stopping = server.service.shutdown.run_until_cancelled(idleness).await.is_none();
-        // HTTP/1.1 cannot tell a client to stop sending, except in a response.
-        if is_stopping && !is_http2 {
-            sleep(DRAIN_DELAY).await;
-        }
-    };
+    let idleness = wait_until_idle(&state.server, &state.last_request_time, idle_timeout);
+    let end = state.server.service.shutdown.run_until_cancelled(idleness);
     if is_http2 {
         let connection = http2::Builder::new(TokioExecutor::new())
             .max_concurrent_streams(MAX_STREAM_COUNT)
             .max_header_list_size(MAX_HEADER_BYTES)
-            .serve_connection(TokioIo::new(stream), service);
-        run_until(Box::pin(connection).as_mut(), end, |it| it.graceful_shutdown()).await;
-    } else {
-        let connection = http1::Builder::new()
-            .max_buf_size(MAX_HEADER_BYTES as usize)
-            .header_read_timeout(None)
-            .serve_connection(TokioIo::new(stream), service);
-        run_until(pin!(connection), end, |it| it.graceful_shutdown()).await;
+            .serve_connection(TokioIo::new(stream), create_service());
+        return run_until(Box::pin(connection).as_mut(), end, |it| it.graceful_shutdown()).await;
+    }
+    let mut builder = http1::Builder::new();
+    builder.max_buf_size(MAX_HEADER_BYTES as usize).header_read_timeout(None);
+    let mut connection = builder.serve_connection(TokioIo::new(stream), create_service());
+    let end = async {
+        end.await;
+        state.is_closing.store(true, Relaxed);
+        sleep(DRAIN_DELAY).await;
+    };
+    tokio::select! {
+        biased;
+        _ = &mut connection => return,
+        () = end => {}
+    }
+    // nginx would take the notice for the final response.
+    if has_proxy || !state.is_reusable.load(Relaxed) {
+        let delay = sleep(DRAIN_DELAY);
+        return run_until(Pin::new(&mut connection), delay, |it| it.graceful_shutdown()).await;
+    }
+    let serve_last_request = async {
+        Pin::new(&mut connection).graceful_shutdown();
+        let parts = timeout(CLOSE_TIMEOUT, connection.without_shutdown()).await.ok()?.ok()?;
+        let (reader, mut writer) = tokio::io::split(parts.io.into_inner());
+        if !state.is_reusable.load(Relaxed) {
+            return timeout(CLOSE_TIMEOUT, writer.shutdown()).await.ok()?.ok();
+        }
+        let send_notice =
+            async { writer.write_all(CLOSING_NOTICE).await.and(writer.flush().await) };
+        timeout(CLOSE_TIMEOUT, send_notice).await.ok()?.ok()?;
+        let stream = tokio::io::join(Cursor::new(parts.read_buf).chain(reader), writer);
+        let connection = builder.serve_connection(TokioIo::new(stream), create_service());
+        run_until(pin!(connection), sleep(2 * DRAIN_DELAY), |it| it.graceful_shutdown()).await;
+        Some(())
+    };
+    Box::pin(serve_last_request).await;
+}
+
+/// What a connection's requests share.
+struct ConnectionState {
+    server: Arc<Server>,
+    address: IpAddr,
+    has_proxy: bool,
+    last_request_time: Mutex<Option<Instant>>,
+    is_closing: AtomicBool,
+    /// Whether an HTTP/1.1 client may send another request.
+    is_reusable: AtomicBool,
+}
+
+impl ConnectionState {
+    async fn respond(self: Arc<Self>, request: Request<Incoming>) -> Result<Response, Infallible> {
+        *self.last_request_time.lock() = Some(Instant::now());
+        let is_http11 = request.version() == Version::HTTP_11;
+        self.is_reusable.store(false, Relaxed);
+        let mut response = serve_request(&self.server, self.address, request).await;
+        let headers = response.headers_mut();
+        if is_http11 && self.is_closing.load(Relaxed) {
+            headers.insert(CONNECTION, HeaderValue::from_static("close"));
+        } else if is_http11 {
+            self.is_reusable.store(true, Relaxed);
+            self.has_proxy.then(|| headers.insert("keep-alive", KEEP_ALIVE_HEADER));
+        }
+        Ok(response)
     }
 }
 
 async fn run_until<Connection: Future>(
     mut connection: Pin<&mut Connection>,
-    end: impl Future<Output = ()>,
+    end: impl Future,
     start_closing: impl FnOnce(Pin<&mut Connection>),
 ) {
     tokio::select! {
         biased;
         _ = &mut connection => return,
-        () = end => start_closing(connection.as_mut()),
+        _ = end => start_closing(connection.as_mut()),
     }
     let _ = timeout(CLOSE_TIMEOUT, connection).await;
 }
