@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use anyhow::Context as _;
 use clap::{Parser, Subcommand};
 use rustix::fs::Mode;
+use rustix::process::{Signal, getpid, kill_process};
 
 use crate::commands::{self, serve};
 use crate::config::Config;
@@ -31,7 +32,11 @@ enum Command {
     /// Write the secrets file, unless it exists, and run create-database
     CreateSecrets,
     /// Run the service until SIGINT or SIGTERM, and reload its files on SIGHUP
-    Serve,
+    Serve {
+        /// Also stop when standard input ends, as it does at the death of a supervising process
+        #[arg(long, hide = true)]
+        stop_at_end_of_input: bool,
+    },
     #[command(flatten)]
     Other(commands::Command),
 }
@@ -60,7 +65,15 @@ async fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let config = Config::read(&arguments.config)?;
     match arguments.command {
         Command::CreateSecrets => create_secrets(&config).await?,
-        Command::Serve => serve::serve(config, &arguments.config).await?,
+        Command::Serve { stop_at_end_of_input } => {
+            if stop_at_end_of_input {
+                std::thread::spawn(|| {
+                    let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+                    kill_process(getpid(), Signal::TERM)
+                });
+            }
+            serve::serve(config, &arguments.config).await?;
+        }
         Command::Other(command) => {
             return commands::run_command(command, config, arguments.json).await;
         }

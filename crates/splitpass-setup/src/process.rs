@@ -52,7 +52,8 @@ impl NodeProcess {
         Self::spawn(command, listen.client, listen.metrics, config_path.with_file_name("node.log"))
     }
 
-    fn spawn(
+    /// Runs `command`, a server with the option `--stop-at-end-of-input`. Appends its output to `log_path`.
+    pub fn spawn(
         mut command: Command,
         client_address: SocketAddr,
         metrics_address: Option<SocketAddr>,

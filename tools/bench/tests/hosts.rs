@@ -2,12 +2,15 @@
 
 #![allow(clippy::unwrap_used)]
 
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt as _;
 use std::process::Command;
 
+use splitpass_prerequisites::requires_program;
 use splitpass_testkit::{CommandOutput, PortRange, get_binary_path, run_command};
 use tempfile::TempDir;
 
-const WORKLOAD: &str = "--accounts 300 --seed 1 --rate 40 --change-rate 2 --timeout-ms 60000";
+const WORKLOAD: &str = "--accounts 300 --seed 1 --rate 40 --timeout-ms 60000";
 
 struct TestPlan {
     directory: TempDir,
@@ -37,7 +40,8 @@ impl TestPlan {
 
     fn write_plan(&self) -> CommandOutput {
         let port = self.ports.get_first_port();
-        self.run_bench(&format!("plan --hosts hosts --plan plan --partitions 8 --base-port {port}"))
+        let options = format!("--base-port {port} --program {}", get_binary_path().display());
+        self.run_bench(&format!("plan --hosts hosts --plan plan --partitions 8 {options}"))
     }
 
     fn run_bench(&self, arguments: &str) -> CommandOutput {
@@ -78,7 +82,7 @@ fn find_row<'a>(table: &'a str, title: &str) -> Vec<&'a str> {
 #[test]
 fn runs_share_one_preload_while_hosts_are_added_and_faults_hit_one_range() {
     let mut plan = TestPlan::new();
-    let table = plan.measure("first", "--preload --duration 2");
+    let table = plan.measure("first", "--change-rate 2 --preload --duration 2");
     assert_eq!(find_row(&table, "0-2")[3], "all");
     assert!(table.contains("| A generator's part of the preload, s |"), "{table}");
     assert!(!table.contains("without a record"), "{table}");
@@ -91,19 +95,21 @@ fn runs_share_one_preload_while_hosts_are_added_and_faults_hit_one_range() {
     plan.append_host("r1", "relay east");
     plan.append_host("r2", "relay east");
     plan.write_plan().assert_success();
-    let table = plan.measure("relayed", "--duration 2 --transport relay");
+    let table = plan.measure("relayed", "--change-rate 2 --duration 2 --transport relay");
     assert_eq!(find_row(&table, "0-2")[3], "all");
     assert_eq!([find_row(&table, "east")[2], find_row(&table, "west")[2]], ["all"; 2]);
     assert!(table.contains("## Relays: the machines"), "{table}");
 
     // The second range has no quorum until the end, so its first logins take over 2 s.
-    let table = plan.measure("paused", "--duration 4 --fault pause:operator-1,b2,b3:0-4");
+    let table =
+        plan.measure("paused", "--change-rate 2 --duration 4 --fault pause:operator-1,b2,b3:0-4");
     let range = find_row(&table, "2, from partition 4");
     let p99_ms: f64 = range[1].split("; ").nth(2).unwrap().parse().unwrap();
     assert!(p99_ms > 2000.0, "{table}");
     assert!(find_row(&table, "1, from partition 0")[1].starts_with("all; "), "{table}");
 
-    let table = plan.measure("wiped", "--duration 8 --fault wipe:a4:1 --fault crash:b5:1-2");
+    let table = plan
+        .measure("wiped", "--change-rate 2 --duration 8 --fault wipe:a4:1 --fault crash:b5:1-2");
     let rebuild = find_row(&table, "a4");
     assert_eq!(rebuild[1], "4 of 4", "{table}");
     assert!(rebuild[3].parse::<f64>().unwrap() >= 100.0, "{table}");
@@ -120,4 +126,32 @@ fn node_that_cannot_start_ends_the_run_on_every_host() {
     for output in TestPlan::new().run_on_all_hosts(&arguments) {
         output.assert_error("misspelled");
     }
+}
+
+#[requires_program("postgres")]
+#[test]
+fn login_service_keeps_its_users_between_runs_and_its_logins_in_a_promotion() {
+    let mut plan = TestPlan::new();
+    for (name, role) in [("d", "database"), ("s", "standby"), ("l1", "login"), ("l2", "login")] {
+        plan.append_host(name, role);
+    }
+    plan.write_plan().assert_success();
+    // Under root, PostgreSQL runs as another user.
+    std::fs::set_permissions(plan.directory.path(), Permissions::from_mode(0o711)).unwrap();
+    let page_directory = plan.directory.path().join("page");
+    std::fs::create_dir_all(page_directory.join("assets")).unwrap();
+    std::fs::write(page_directory.join("index.html"), "PAGE_DATA").unwrap();
+    let config = serde_json::json!({ "pageDirectory": page_directory });
+    let options = format!("--login-service ES256 --login-config {config}");
+
+    let table = plan.measure("first", &format!("{options} --preload --duration 2 --without s"));
+    assert_eq!(find_row(&table, "0-2")[3], "all");
+    assert!(find_row(&table, "The lookup: mean")[1].parse::<f64>().unwrap() > 0.0, "{table}");
+    assert!(find_row(&table, "Its WAL, MB/s")[1].parse::<f64>().is_ok(), "{table}");
+
+    // A login that the standby lacks would be a wrong result.
+    let table = plan.measure("promoted", &format!("{options} --duration 6 --fault kill:d:2"));
+    let count_logins = |period| find_row(&table, period)[3].trim_end_matches('%').to_owned();
+    assert!(count_logins("2-6").parse::<f64>().unwrap() > 0.0, "{table}");
+    assert!(table.contains("## Standby: the machines"), "{table}");
 }

@@ -33,6 +33,8 @@ pub enum Phase {
     Join,
     /// Nodes and relays start and become ready.
     Start,
+    /// Generators send the users to the login service's database, if the run asks for a preload.
+    CopyUsers,
     /// Generators preload the accounts, if the run asks for it.
     Preload,
     /// Generators register the accounts that they change, and measure their round trips.

@@ -1,7 +1,6 @@
 //! The part of a generator's host.
 
 use std::fs::File;
-use std::num::NonZeroUsize;
 use std::path::Path;
 use std::process::{Command, ExitCode};
 use std::sync::Arc;
@@ -11,46 +10,40 @@ use anyhow::{Context, Result, ensure};
 use splitpass_history::{History, Outcome};
 use splitpass_setup::files::read_cluster;
 
-use super::run::Participant;
+use super::database::copy_users;
+use super::run::{Arguments, Participant};
 use super::{Host, HostRecord, Phase, Role};
 use crate::Shard;
 use crate::check::save_history;
-use crate::load::{Generator, MAX_ACCOUNT_COUNT};
-use crate::report::Summary;
+use crate::load::{Generator, MAX_ACCOUNT_COUNT, oidc};
+use crate::report::{Report, Summary};
 
 /// The wrong passwords that this host's earlier runs had tested, in its state directory.
 const GUESSES_FILE: &str = "guesses.jsonl";
 
 /// Runs this host's shard through all phases after [`Phase::Join`], and prints one line about it.
-pub(super) fn run(
-    participant: &mut Participant,
-    thread_count: Option<NonZeroUsize>,
-) -> Result<ExitCode> {
+pub(super) fn run(participant: &mut Participant, arguments: &Arguments) -> Result<ExitCode> {
     let HostRecord { run, host, .. } = participant.record.clone();
     let generators = run.iter_hosts(Role::Generator);
     let shard = Shard {
         index: generators.clone().take_while(|other| **other != host).count() as u32,
         count: generators.count() as u32,
     };
-    let cluster_path = participant.cluster_directory.get_cluster_path();
+    let algorithm = arguments.login.login_service.as_deref();
     participant.end_phase(Phase::Start)?;
+    if run.has_preload && algorithm.is_some() {
+        copy_users(participant, shard)?;
+    }
+    participant.end_phase(Phase::CopyUsers)?;
     if run.has_preload {
         preload_accounts(participant, shard)?;
     }
     participant.end_phase(Phase::Preload)?;
 
-    participant.measure_round_trips();
-    let mut workload = run.workload.clone();
-    if let relays @ [_, ..] = &run.list_relays(&host)[..] {
-        workload.relays = relays.iter().copied().map(build_relay_url).collect();
-    }
-    let generator =
-        Generator::prepare(Arc::new(read_cluster(&cluster_path)?), workload, shard, thread_count)?;
-    let start_time = Duration::from_millis(participant.wait_for_start_signal()?);
-    let (mut report, mut history) = generator.run(SystemTime::UNIX_EPOCH + start_time)?;
-
-    carry_guesses_over(&mut history, &participant.state_directory.join(GUESSES_FILE))?;
-    report.check_history(history);
+    let mut report = match algorithm {
+        Some(algorithm) => load_login_service(participant, arguments, shard, algorithm)?,
+        None => load_cluster(participant, arguments, shard)?,
+    };
     report.workload = run.workload;
     let summary = Summary::compute(&report);
     participant.record.report = Some(report);
@@ -66,6 +59,48 @@ pub(super) fn run(
     );
     participant.end_phase(Phase::Load)?;
     Ok(summary.get_exit_code())
+}
+
+fn load_cluster(
+    participant: &mut Participant,
+    arguments: &Arguments,
+    shard: Shard,
+) -> Result<Report> {
+    let HostRecord { run, host, .. } = participant.record.clone();
+    let cluster = read_cluster(&participant.cluster_directory.get_cluster_path())?;
+    participant.measure_round_trips();
+    let mut workload = run.workload.clone();
+    if let relays @ [_, ..] = &run.list_relays(&host)[..] {
+        workload.relays = relays.iter().copied().map(build_relay_url).collect();
+    }
+    let generator = Generator::prepare(Arc::new(cluster), workload, shard, arguments.threads)?;
+    let start_time = Duration::from_millis(participant.wait_for_start_signal()?);
+    let (mut report, mut history) = generator.run(SystemTime::UNIX_EPOCH + start_time)?;
+
+    carry_guesses_over(&mut history, &participant.state_directory.join(GUESSES_FILE))?;
+    report.check_history(history);
+    Ok(report)
+}
+
+fn load_login_service(
+    participant: &mut Participant,
+    arguments: &Arguments,
+    shard: Shard,
+    algorithm: &str,
+) -> Result<Report> {
+    let cluster = Arc::new(read_cluster(&participant.cluster_directory.get_cluster_path())?);
+    let (service, run) = (participant.describe_service(algorithm)?, participant.record.run.clone());
+    let has_standby = run.iter_hosts(Role::Standby).count() > 0;
+    let generator =
+        oidc::Generator::prepare(cluster, service, run.workload, shard, arguments.threads)?;
+    participant.measure_round_trips();
+    let start_time = Duration::from_millis(participant.wait_for_start_signal()?);
+    let mut report = generator.run(SystemTime::UNIX_EPOCH + start_time)?;
+    if has_standby {
+        let count = generator.check_kept_logins(&mut report);
+        println!("checked the tokens of {count} logins");
+    }
+    Ok(report)
 }
 
 pub(super) fn build_relay_url(relay: &Host) -> String {
@@ -122,7 +157,6 @@ mod tests {
 
     use super::*;
     use crate::load::Workload;
-    use crate::report::Report;
 
     #[test]
     fn guesses_of_two_runs_within_one_window_count_together() {

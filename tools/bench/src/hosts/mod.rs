@@ -5,9 +5,12 @@
 //! at each [`Phase`]. Each writes one [`HostRecord`], which [`crate::table`] reads.
 
 mod barrier;
+mod database;
 mod fault;
 mod generator;
+mod login_service;
 pub mod plan;
+mod postgresql;
 mod record;
 mod recorder;
 pub mod run;

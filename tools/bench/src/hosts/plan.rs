@@ -16,6 +16,10 @@ use splitpass_setup::development::{
 };
 use splitpass_setup::files::{Access, parse_file, write_file};
 
+use super::login_service::{PROGRAM_NAME, create_keys};
+
+/// From the client port to the metrics port, as the cluster's setup assigns them to nodes.
+const METRICS_PORT_OFFSET: u16 = 2;
 const PLAN_FILE: &str = "plan.json";
 const CLUSTER_DIRECTORY: &str = "cluster";
 /// The relays' self-signed certificate and its key, in the cluster's directory.
@@ -24,8 +28,8 @@ pub(super) const RELAY_IDENTITY_FILE: &str = "relay.pem";
 /// The arguments of `plan`.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
-    /// One line `NAME IP_ADDRESS ROLE [REGION]` per host. ROLE is operator-1 to operator-5, relay or
-    /// generator.
+    /// One line `NAME IP_ADDRESS ROLE [REGION]` per host. ROLE is operator-1 to operator-5, relay,
+    /// generator, or for the login service login, database or standby.
     #[arg(long, value_name = "FILE")]
     hosts: PathBuf,
     /// The plan's directory. An existing plan keeps its keys, and its nodes must stay the same.
@@ -38,6 +42,9 @@ pub struct Arguments {
     /// The partitions of a new cluster [default: as for `splitpass dev`]
     #[arg(long, value_name = "COUNT")]
     partitions: Option<u16>,
+    /// The splitpass program, beside which splitpass-login is [default: the one beside this program]
+    #[arg(long, value_name = "FILE")]
+    program: Option<PathBuf>,
 }
 
 /// The hosts of a test cluster.
@@ -69,6 +76,12 @@ pub enum Role {
     Node(OperatorIndex),
     /// A relay.
     Relay,
+    /// The login service's PostgreSQL primary.
+    Database,
+    /// A synchronous standby of that, which is promoted a second after the primary is killed.
+    Standby,
+    /// An instance of the login service.
+    Login,
     /// A load generator, which also preloads.
     Generator,
 }
@@ -92,12 +105,22 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     } else {
         plan.create_cluster(&get_cluster_directory(&arguments.plan), arguments.partitions)?;
     }
+    if plan.hosts.iter().any(|host| host.role == Role::Login) {
+        let program = find_program(arguments.program.as_deref())?.with_file_name(PROGRAM_NAME);
+        create_keys(&get_cluster_directory(&arguments.plan), &program)?;
+    }
     let json = serde_json::to_string_pretty(&plan)?;
     write_file(&arguments.plan.join(PLAN_FILE), Access::Public, &json)?;
     for hosts in plan.hosts.chunk_by(|left, right| left.role == right.role) {
         println!("{}: {} hosts", hosts[0].role, hosts.len());
     }
     Ok(())
+}
+
+/// Returns the value of `--program`, or its default.
+pub(super) fn find_program(argument: Option<&Path>) -> Result<PathBuf> {
+    let default_program = std::env::current_exe()?.with_file_name("splitpass");
+    Ok(argument.map_or(default_program, Path::to_owned))
 }
 
 /// Returns the cluster's files in a plan's directory, or in a host's state directory.
@@ -147,7 +170,17 @@ impl Plan {
     }
 }
 
+impl Role {
+    pub(super) fn is_of_login_service(self) -> bool {
+        matches!(self, Self::Database | Self::Standby | Self::Login)
+    }
+}
+
 impl Host {
+    pub(super) fn get_metrics_port(&self) -> u16 {
+        self.address.port() + METRICS_PORT_OFFSET
+    }
+
     /// Returns whether `target` is this host's name or its role.
     pub fn matches(&self, target: &str) -> bool {
         self.name == target || self.role.to_string() == target
@@ -204,10 +237,13 @@ impl FromStr for Role {
 
     fn from_str(text: &str) -> Result<Self> {
         let roles = OperatorIndex::ALL.map(Self::Node).into_iter();
-        (roles.chain([Self::Relay, Self::Generator]).find(|role| role.to_string() == text))
-            .with_context(|| {
-                format!("{text:?} is not operator-1 to operator-5, relay or generator")
-            })
+        let others = [Self::Relay, Self::Database, Self::Standby, Self::Login, Self::Generator];
+        roles.chain(others).find(|role| role.to_string() == text).with_context(|| {
+            format!(
+                "{text:?} is not operator-1 to operator-5, relay, generator, login, database or \
+                 standby"
+            )
+        })
     }
 }
 
@@ -216,6 +252,9 @@ impl fmt::Display for Role {
         match self {
             Self::Node(operator) => write!(formatter, "operator-{operator}"),
             Self::Relay => formatter.write_str("relay"),
+            Self::Database => formatter.write_str("database"),
+            Self::Standby => formatter.write_str("standby"),
+            Self::Login => formatter.write_str("login"),
             Self::Generator => formatter.write_str("generator"),
         }
     }

@@ -49,7 +49,9 @@ impl Recorder {
         Self::start(move || Ok(parse_metrics(&splitpass_setup::fetch_page(address, "/metrics")?)))
     }
 
-    fn start(mut read_values: impl FnMut() -> Result<Values> + Send + 'static) -> Result<Self> {
+    pub(super) fn start(
+        mut read_values: impl FnMut() -> Result<Values> + Send + 'static,
+    ) -> Result<Self> {
         let (stop_sender, stop) = mpsc::channel();
         let thread = std::thread::Builder::new().name("recorder".to_owned()).spawn(move || {
             let (mut series, mut is_last) = (TimeSeries::default(), false);

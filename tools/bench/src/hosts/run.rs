@@ -15,9 +15,12 @@ use splitpass_setup::development::DevelopmentDirectory;
 use splitpass_setup::files::{Access, read_cluster, write_file};
 
 use super::barrier::{Barrier, Timeouts, spawn_coordinator};
-use super::plan::{Plan, get_cluster_directory, parse_name};
+use super::login_service::LoginArguments;
+use super::plan::{Plan, find_program, get_cluster_directory, parse_name};
 use super::recorder::Recorder;
-use super::{Fault, Host, HostRecord, Phase, Role, RunDescription, generator, server};
+use super::{
+    Fault, FaultKind, Host, HostRecord, Phase, Role, RunDescription, database, generator, server,
+};
 use crate::load::{Transport, WorkloadArguments};
 
 /// From the end of the preparation to the workload. It lets the signal reach every host.
@@ -68,13 +71,15 @@ pub struct Arguments {
     pub(super) relay_argument: Vec<String>,
     /// The splitpass program [default: the one beside this program]
     #[arg(long, value_name = "FILE")]
-    pub(super) program: Option<PathBuf>,
+    program: Option<PathBuf>,
     /// A generator's threads that run clients [default: one per core]
     #[arg(long, value_name = "N")]
-    threads: Option<NonZeroUsize>,
+    pub(super) threads: Option<NonZeroUsize>,
     /// How long to wait until the command has started on all hosts.
     #[arg(long, value_name = "SECONDS", default_value_t = 300)]
     join_timeout: u32,
+    #[command(flatten)]
+    pub(super) login: LoginArguments,
     #[command(flatten)]
     workload: WorkloadArguments,
 }
@@ -111,6 +116,7 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
     let timeouts = Timeouts::from([
         (Phase::Join, Duration::from_secs(arguments.join_timeout.into())),
         (Phase::Start, 2 * PHASE_TIMEOUT),
+        (Phase::CopyUsers, PRELOAD_TIMEOUT),
         (Phase::Preload, PRELOAD_TIMEOUT),
         (Phase::Prepare, PHASE_TIMEOUT),
         (Phase::Load, run.workload.compute_duration() + PHASE_TIMEOUT),
@@ -144,7 +150,8 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
         participant.end_phase(Phase::Join)?;
         let log_path = arguments.output.join(format!("{output_prefix}.log"));
         match host.role {
-            Role::Generator => generator::run(&mut participant, arguments.threads),
+            Role::Generator => generator::run(&mut participant, arguments),
+            Role::Database | Role::Standby => database::run(&mut participant, arguments, &log_path),
             _ => server::run(&mut participant, arguments, plan.get_node_id(&host), &log_path),
         }
     });
@@ -162,12 +169,17 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
 }
 
 impl Arguments {
+    pub(super) fn find_program(&self) -> Result<PathBuf> {
+        find_program(self.program.as_deref())
+    }
+
     fn describe_run(&self, plan: &Plan) -> Result<RunDescription> {
         let mut workload = self.workload.build_workload()?;
         let uses_relays =
             workload.transport == Some(Transport::Relay) && workload.relays.is_empty();
         let takes_part = |host: &&Host| {
             (uses_relays || host.role != Role::Relay)
+                && (self.login.login_service.is_some() || !host.role.is_of_login_service())
                 && !self.without.iter().any(|target| host.matches(target))
         };
         let hosts: Vec<_> = plan.hosts.iter().filter(takes_part).cloned().collect();
@@ -177,6 +189,14 @@ impl Arguments {
         ensure!(generator_count > 0, "no generator takes part");
         ensure!(matches!(hosts[0].role, Role::Node(_)), "no node takes part");
         workload.validate(generator_count as u32)?;
+        if self.login.login_service.is_some() {
+            let counts = [Role::Login, Role::Database, Role::Standby]
+                .map(|role| hosts.iter().filter(|host| host.role == role).count());
+            ensure!(
+                matches!(counts, [(1..), 1, 0..=1]),
+                "--login-service needs login hosts, one database and at most one standby"
+            );
+        }
         for target in &self.without {
             let is_known = plan.hosts.iter().any(|host| host.matches(target));
             ensure!(is_known, "--without names {target:?}, which is not in the plan");
@@ -187,9 +207,16 @@ impl Arguments {
             for target in &fault.targets {
                 ensure!(
                     hosts.iter().any(|host| host.role != Role::Generator && host.matches(target)),
-                    "{fault} names {target:?}, which is no node or relay of this run"
+                    "{fault} names {target:?}, which is no server of this run"
                 );
             }
+            ensure!(
+                hosts.iter().filter(|host| fault.affects(host)).all(|host| match host.role {
+                    Role::Database => fault.kind == FaultKind::Kill,
+                    role => role != Role::Standby,
+                }),
+                "{fault} names a PostgreSQL server; the only such fault is a kill of the database"
+            );
         }
         let (name, faults) = (self.name.clone(), self.fault.clone());
         Ok(RunDescription { name, hosts, workload, faults, has_preload: self.preload })
@@ -211,13 +238,14 @@ impl Participant {
         Ok(*self.record.start_time_ms.insert(time_ms))
     }
 
-    /// Records the round trips to the operators, and a generator's to its relays.
+    /// Records the round trips to the operators, and a generator's to its relays or login instances.
     pub(super) fn measure_round_trips(&mut self) {
         let HostRecord { run, host, round_trips_ms, .. } = &mut self.record;
         let nodes =
             OperatorIndex::ALL.map(|operator| run.iter_hosts(Role::Node(operator)).collect());
         let relays = (host.role == Role::Generator).then(|| run.list_relays(host));
-        for hosts in nodes.into_iter().chain(relays) {
+        let instances = relays.as_ref().map(|_| run.iter_hosts(Role::Login).collect());
+        for hosts in nodes.into_iter().chain(relays).chain(instances) {
             let probe_host = |host: &&Host| {
                 let start = Instant::now();
                 TcpStream::connect_timeout(&host.address, PROBE_TIMEOUT).ok()?;

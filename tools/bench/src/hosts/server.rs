@@ -1,4 +1,4 @@
-//! The part of a node's or a relay's host. The server lives as long as the run.
+//! The part of the host of a node, a relay or a login instance. The server lives as long as the run.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
@@ -11,6 +11,7 @@ use splitpass_server::NodeConfig;
 use splitpass_setup::{NodeProcess, RelayProcess};
 
 use super::fault::{FaultAction, list_actions};
+use super::login_service::PROGRAM_NAME;
 use super::plan::RELAY_IDENTITY_FILE;
 use super::recorder::Recorder;
 use super::run::{Arguments, PHASE_TIMEOUT, Participant, select_listen_address};
@@ -18,8 +19,6 @@ use super::{FaultKind, Phase, Role, sleep_until};
 
 /// A longer log is cut at its beginning.
 const MAX_LOG_BYTES: usize = 32 << 10;
-/// From the client port to the metrics port, as the cluster's setup assigns them to nodes.
-const METRICS_PORT_OFFSET: u16 = 2;
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The child process, and the recorder of its metrics.
@@ -37,15 +36,16 @@ pub(super) fn run(
     node: NodeId,
     log_path: &Path,
 ) -> Result<ExitCode> {
+    // An instance needs its database.
+    if participant.record.host.role == Role::Login {
+        end_early_phases(participant)?;
+    }
     let mut server = Server::start(participant, arguments, node, false)?;
     let result = server.supervise(participant);
     let own_log_path = server.process.get_log_path().to_owned();
     participant.record.metrics.append_restart(server.recorder.finish());
     server.process.stop()?;
-    let log = std::fs::read(&own_log_path)?;
-    std::fs::write(log_path, &log[log.len().saturating_sub(MAX_LOG_BYTES)..])
-        .with_context(|| format!("cannot write {}", log_path.display()))?;
-    std::fs::remove_file(own_log_path)?;
+    move_log(&own_log_path, log_path)?;
     result?;
     println!("{} ran to the end", participant.record.host.role);
     Ok(ExitCode::SUCCESS)
@@ -58,7 +58,7 @@ impl<'a> Server<'a> {
         node: NodeId,
         deletes_data: bool,
     ) -> Result<Self> {
-        let metrics_port = participant.record.host.address.port() + METRICS_PORT_OFFSET;
+        let metrics_port = participant.record.host.get_metrics_port();
         let process = start_process(participant, arguments, node, metrics_port, deletes_data)?;
         participant.process_ids.lock().push(process.get_id());
         let recorder =
@@ -68,10 +68,11 @@ impl<'a> Server<'a> {
 
     fn supervise(&mut self, participant: &mut Participant) -> Result<()> {
         self.process.wait_until_ready(PHASE_TIMEOUT)?;
-        participant.end_phase(Phase::Start)?;
-        participant.end_phase(Phase::Preload)?;
+        if participant.record.host.role != Role::Login {
+            end_early_phases(participant)?;
+        }
         self.process.ensure_running()?;
-        if participant.record.host.role == Role::Relay {
+        if matches!(participant.record.host.role, Role::Relay | Role::Login) {
             participant.measure_round_trips();
         }
         let start_time_ms = participant.wait_for_start_signal()?;
@@ -111,6 +112,19 @@ impl<'a> Server<'a> {
     }
 }
 
+/// Moves the end of the log at `source` to `destination`.
+pub(super) fn move_log(source: &Path, destination: &Path) -> Result<()> {
+    let log = std::fs::read(source)?;
+    std::fs::write(destination, &log[log.len().saturating_sub(MAX_LOG_BYTES)..])
+        .with_context(|| format!("cannot write {}", destination.display()))?;
+    Ok(std::fs::remove_file(source)?)
+}
+
+fn end_early_phases(participant: &mut Participant) -> Result<()> {
+    let mut phases = [Phase::Start, Phase::CopyUsers, Phase::Preload].into_iter();
+    phases.try_for_each(|phase| participant.end_phase(phase).map(drop))
+}
+
 fn start_process(
     participant: &Participant,
     arguments: &Arguments,
@@ -118,9 +132,16 @@ fn start_process(
     metrics_port: u16,
     deletes_data: bool,
 ) -> Result<NodeProcess> {
-    let default_program = std::env::current_exe()?.with_file_name("splitpass");
-    let program = arguments.program.as_ref().unwrap_or(&default_program);
+    let program = &arguments.find_program()?;
     let (directory, host) = (&participant.cluster_directory, &participant.record.host);
+    if host.role == Role::Login {
+        let command = (&*program.with_file_name(PROGRAM_NAME), "serve");
+        let command = participant.build_login_command(command, &arguments.login)?;
+        let metrics_address = SocketAddr::from((Ipv4Addr::LOCALHOST, metrics_port));
+        let (address, log_path) =
+            (select_listen_address(host.address), directory.0.join("login.log"));
+        return NodeProcess::spawn(command, address, Some(metrics_address), log_path);
+    }
     let Role::Node(operator) = host.role else {
         let identity_path = directory.0.join(RELAY_IDENTITY_FILE);
         let mut command = directory.build_relay_command(program);

@@ -214,6 +214,8 @@ impl Workload {
                 &mut returning.login_rate,
                 change_rate,
                 &mut self.session_check_rate,
+                &mut self.refresh_rate,
+                &mut self.userinfo_rate,
                 &mut botnet.guesses_per_hour,
                 &mut botnet.owner_login_rate,
             ])

@@ -16,6 +16,8 @@ const WINDOW_S: usize = 5;
 const LATENCY_COLUMNS: &str = "Succeeded | p50, ms | p99, ms | Worst 5 s";
 /// TCP and TLS 1.3.
 const HANDSHAKE_ROUND_TRIP_COUNT: f64 = 2.0;
+/// The page, the lookup, the relay's two rounds, the login and the code's redemption.
+const LOGIN_SERVICE_REQUEST_COUNT: f64 = 6.0;
 
 pub(super) fn format_tables(records: &RunRecords, target_p99_ms: f64) -> String {
     [
@@ -70,7 +72,7 @@ fn format_periods(records: &RunRecords) -> String {
     let rows: Vec<_> = list_periods(records).into_iter().map(build_row).collect();
     format_section("Logins", &columns, &rows)
         + "\nThe limit is two measured round trips to the third-nearest operator that is not paused, two \
-           of the median node's syncs,\nthe hold time, and any round trips to a relay. Its quantiles are \
+           of the median node's syncs,\nthe hold time, and any round trips to a relay or the login service. Its quantiles are \
            over the generators.\n"
 }
 
@@ -100,6 +102,12 @@ fn list_limits_ms(records: &RunRecords, seconds: &Range<usize>) -> Vec<(f64, ())
         round_trips.sorted_by(f64::total_cmp).nth(THRESHOLD - 1)
     };
     let compute_network_ms = |generator: &HostRecord| {
+        if let Some(instance_ms) = generator.get_round_trip_ms(Role::Login) {
+            let instances = records.records.iter().filter(|record| record.host.role == Role::Login);
+            let quorum_ms = instances.filter_map(compute_quorum_ms).min_by(f64::total_cmp)?;
+            let count = HANDSHAKE_ROUND_TRIP_COUNT + LOGIN_SERVICE_REQUEST_COUNT;
+            return Some(count * instance_ms + 2.0 * quorum_ms);
+        }
         let Some(relay_ms) = generator.get_round_trip_ms(Role::Relay) else {
             return Some(2.0 * compute_quorum_ms(generator)?);
         };

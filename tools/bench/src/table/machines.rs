@@ -46,6 +46,9 @@ pub(super) fn format_tables(
     };
     let nodes = list_hosts(|role| matches!(role, Role::Node(_)));
     let relays = list_hosts(|role| role == Role::Relay);
+    let instances = list_hosts(|role| role == Role::Login);
+    let databases = list_hosts(|role| role == Role::Database);
+    let standbys = list_hosts(|role| role == Role::Standby);
     let generators = list_hosts(|role| role == Role::Generator);
 
     const START: (&str, &str) = ("request_duration_seconds_bucket", "kind=\"start\"");
@@ -85,6 +88,23 @@ pub(super) fn format_tables(
             100.0 * host.divide_link_events("\"retransmitted\"", "\"forwarded\"")
         }),
     ];
+    const REQUEST: &str = "login_request_duration_seconds";
+    let instance_measures: &[Measure] = &[
+        ("/api/login in an instance: mean, ms", &|host| {
+            host.compute_mean_ms(REQUEST, "/api/login")
+        }),
+        ("The page: mean", &|host| host.compute_mean_ms(REQUEST, "oidc:authorization")),
+        ("The lookup: mean", &|host| host.compute_mean_ms(REQUEST, "/api/lookup")),
+        ("One of the relay's two rounds: mean", &|host| host.compute_mean_ms(REQUEST, "/relay")),
+        ("A redemption or refresh: mean", &|host| host.compute_mean_ms(REQUEST, "oidc:token")),
+        ("A userinfo call: mean", &|host| host.compute_mean_ms(REQUEST, "oidc:userinfo")),
+        ("Session checks/s", &|host| host.get_metric_rate("login_session_checks_total", "")),
+        ("Refusals/s", &|host| host.get_metric_rate("login_refusals_total", "")),
+    ];
+    let database_measures: &[Measure] = &[
+        ("PostgreSQL's commits/s", &|host| host.get_metric_rate("commits_total", "")),
+        ("Its WAL, MB/s", &|host| host.get_metric_rate("wal_bytes_total", "") / 1e6),
+    ];
     let generator_measures: &[Measure] = &[
         ("A generator's lag: p99 of its worst 5 s, ms", &|host| {
             host.summarize(|report| &report.scheduling_lag, |it| it.worst_interval_p99_ms)
@@ -99,15 +119,24 @@ pub(super) fn format_tables(
     let roles = [
         ("Nodes", &nodes, node_measures),
         ("Relays", &relays, relay_measures),
+        ("Login instances", &instances, instance_measures),
+        ("Database", &databases, database_measures),
+        ("Standby", &standbys, database_measures),
         ("Generators", &generators, generator_measures),
     ];
 
     let phases = [
         ("A node's start, s", &nodes, Phase::Start),
+        ("A generator's part of the users, s", &generators, Phase::CopyUsers),
+        ("The database's indexes and caches, s", &databases, Phase::Preload),
         ("A generator's part of the preload, s", &generators, Phase::Preload),
         ("A generator's preparation, s", &generators, Phase::Prepare),
     ];
-    let phases = phases.into_iter().filter(|it| it.2 != Phase::Preload || records.run.has_preload);
+    let phases = phases.into_iter().filter(|(_, _, phase)| match phase {
+        Phase::CopyUsers => records.run.has_preload && !databases.is_empty(),
+        Phase::Preload => records.run.has_preload,
+        _ => true,
+    });
     let phase_rows = phases.filter_map(|(title, hosts, phase)| {
         let get_duration = |host: &HostView| host.record.phase_durations_s.get(&phase).copied();
         build_quantile_row(hosts, (title, &|host| get_duration(host).unwrap_or(f64::NAN)))
@@ -121,7 +150,7 @@ pub(super) fn format_tables(
     for (title, hosts, measures) in roles {
         text += &format_resources(title, hosts);
         text += &format_slowest(title, hosts, measures, slowest_count);
-        if includes_metrics {
+        if includes_metrics || title == "Database" {
             text += &format_metrics(title, hosts);
         }
     }

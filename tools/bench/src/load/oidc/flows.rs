@@ -8,6 +8,7 @@ use anyhow::{Context as _, anyhow};
 use base64::Engine as _;
 use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD};
 use bytes::Bytes;
+use futures::StreamExt as _;
 use http::header::{AUTHORIZATION, CONTENT_TYPE, COOKIE, ORIGIN, SET_COOKIE};
 use http::{Request, Response, StatusCode};
 use http_body_util::Full;
@@ -33,8 +34,9 @@ const MAX_LOGIN_COUNT: usize = 100_000;
 
 /// An application's pool is bounded. Otherwise each waiting request would open a connection.
 const MAX_APPLICATION_REQUEST_COUNT: usize = 768;
-/// How long the service may take to recover from an earlier run's overload.
-const PREPARATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long the service may take to start, or to recover from an earlier run's overload.
+const PREPARATION_TIMEOUT: Duration = Duration::from_secs(30);
+const CHECK_CONCURRENCY: usize = 128;
 
 /// Why an operation has no latency. The variant's name is its result in the report.
 #[derive(Debug, thiserror::Error, strum::IntoStaticStr)]
@@ -98,7 +100,8 @@ impl Flows {
         let pools = PoolFactory::new(addresses, arguments.ca.as_deref())?;
         let application = pools.create_application_pool();
         let request = Request::get(origin.join("/oidc/jwks")?.as_str()).body(Full::default())?;
-        let keys = fetch_json(&application, request).await.context("cannot fetch the keys")?;
+        let keys = retry_while_unavailable(|| fetch_json(&application, request.clone())).await;
+        let keys = keys.context("cannot fetch the keys")?;
         let client_id = arguments.client_id.unwrap_or_default();
         let credentials = [&client_id, &arguments.client_secret.unwrap_or_default()]
             .map(|text| form_urlencoded::byte_serialize(text.as_bytes()).collect::<String>());
@@ -121,15 +124,8 @@ impl Flows {
             pools,
             application,
         };
-        let deadline = Instant::now() + PREPARATION_TIMEOUT;
-        loop {
-            match flows.log_in().await {
-                Err(Failure::Refused) if Instant::now() < deadline => {
-                    tokio::time::sleep(Duration::from_millis(100)).await;
-                }
-                result => break result.context("the first login failed; see --print-users")?,
-            }
-        }
+        let result = retry_while_unavailable(|| flows.log_in()).await;
+        result.context("the first login failed; see --print-users")?;
         Ok(flows)
     }
 
@@ -174,7 +170,18 @@ impl Flows {
     }
 
     pub(super) async fn fetch_userinfo(&self) -> Result<()> {
-        let login = self.choose_login();
+        self.check_claims(&self.choose_login()).await
+    }
+
+    /// Makes a userinfo call for each kept login.
+    pub(super) async fn check_kept_logins(&self) -> Vec<Result<()>> {
+        let logins = self.logins.lock().clone();
+        let checks =
+            logins.iter().map(|login| retry_while_unavailable(|| self.check_claims(login)));
+        futures::stream::iter(checks).buffer_unordered(CHECK_CONCURRENCY).collect().await
+    }
+
+    async fn check_claims(&self, login: &Login) -> Result<()> {
         let request = Request::get(format!("{}/oidc/userinfo", self.origin))
             .header(AUTHORIZATION, format!("Bearer {}", login.access_token));
         let claims = self.call_as_application(build_request(request, String::new())?).await?;
@@ -272,6 +279,20 @@ impl Flows {
     fn choose_login(&self) -> Arc<Login> {
         let logins = self.logins.lock();
         Arc::clone(&logins[rand::random_range(0..logins.len())])
+    }
+}
+
+async fn retry_while_unavailable<T, Attempt: Future<Output = Result<T>>>(
+    start_attempt: impl Fn() -> Attempt,
+) -> Result<T> {
+    let deadline = Instant::now() + PREPARATION_TIMEOUT;
+    loop {
+        match start_attempt().await {
+            Err(Failure::Refused | Failure::Unavailable(_)) if Instant::now() < deadline => {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+            result => return result,
+        }
     }
 }
 

@@ -4,7 +4,7 @@ mod flows;
 mod http;
 mod id_tokens;
 mod socket;
-mod users;
+pub(crate) mod users;
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
@@ -16,6 +16,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context as _, Result, ensure};
 use cpu_time::ProcessTime;
 use parking_lot::Mutex;
+use splitpass_protocol::cluster::Cluster;
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 use tokio_util::task::TaskTracker;
@@ -80,30 +81,39 @@ pub struct Arguments {
 }
 
 #[derive(Debug, clap::Args)]
-struct ServiceArguments {
+pub(crate) struct ServiceArguments {
     /// The service's origin.
     #[arg(long, value_name = "URL", required_unless_present = "print_users")]
-    origin: Option<String>,
+    pub(crate) origin: Option<String>,
     /// Comma-separated instances, of which each connection takes one that answers [default: the origin's]
     #[arg(long, value_name = "IP:PORT", value_delimiter = ',')]
-    address: Vec<SocketAddr>,
+    pub(crate) address: Vec<SocketAddr>,
     /// Certificates to trust besides the system's, in PEM.
     #[arg(long, value_name = "FILE")]
-    ca: Option<PathBuf>,
+    pub(crate) ca: Option<PathBuf>,
     /// A confidential client. For --refresh-rate it needs the grant type refresh_token.
     #[arg(long, value_name = "ID", required_unless_present = "print_users")]
-    client_id: Option<String>,
+    pub(crate) client_id: Option<String>,
     /// Its secret.
     #[arg(long, value_name = "SECRET", required_unless_present = "print_users")]
-    client_secret: Option<String>,
+    pub(crate) client_secret: Option<String>,
     /// One of its redirect URIs. It gets no request.
     #[arg(long, value_name = "URI", required_unless_present = "print_users")]
-    redirect_uri: Option<String>,
+    pub(crate) redirect_uri: Option<String>,
+}
+
+/// One part of a workload, after its first login.
+pub(crate) struct Generator {
+    flows: Arc<Flows>,
+    workload: Workload,
+    shard: Shard,
+    permit_count: usize,
+    runtime: Runtime,
 }
 
 /// What the tasks of a run share.
 struct Run {
-    flows: Flows,
+    flows: Arc<Flows>,
     start: Instant,
     timeout: Duration,
     permits: Semaphore,
@@ -130,41 +140,79 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     };
     workload.validate(shard.count)?;
     let output_file = arguments.output.as_deref().map(create_file).transpose()?;
-    let descriptor_count = splitpass_server::reserve_descriptors(3 * MAX_CONCURRENCY)?;
-    let thread_count = arguments.threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    let runtime = builder.worker_threads(thread_count).event_interval(8).enable_all().build()?;
-    let flows = runtime.block_on(Flows::prepare(cluster, arguments.service, &workload, shard))?;
-
+    let generator =
+        Generator::prepare(cluster, arguments.service, workload, shard, arguments.threads)?;
     let now = SystemTime::now();
     let start_time = (arguments.start_at)
         .map_or(now, |seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds.into()));
     ensure!(now <= start_time, "the generator was ready only after --start-at");
-    let schedule = Schedule::new(&workload, shard);
-    let run = Arc::new(Run {
-        flows,
-        start: Instant::now() + start_time.duration_since(now)?,
-        timeout: Duration::from_millis(workload.timeout_ms.into()),
-        permits: Semaphore::new(descriptor_count as usize / 3),
-        report: Mutex::new(Report::new(workload)),
-    });
-    let cpu_start = ProcessTime::try_now()?;
-    run_schedule(&run, schedule, &runtime);
-
-    let mut report = run.report.lock();
-    let lag = Latencies::compute(&report.scheduling_lag, 0..usize::MAX);
-    report.generators.push(GeneratorUsage {
-        lag_p99_ms: lag.p99_ms,
-        worst_interval_lag_p99_ms: lag.worst_interval_p99_ms,
-        shard,
-        start_time_ms: start_time.duration_since(SystemTime::UNIX_EPOCH)?.as_millis() as u64,
-        thread_count: thread_count as u32,
-        cpu_time_s: cpu_start.try_elapsed()?.as_secs_f64(),
-    });
+    let report = generator.run(start_time)?;
     if let Some(file) = output_file {
         report.save(file).context("cannot write the --output file")?;
     }
     Summary::compute(&report).print(arguments.json)
+}
+
+impl Generator {
+    /// `workload` must be valid.
+    pub(crate) fn prepare(
+        cluster: Arc<Cluster>,
+        service: ServiceArguments,
+        workload: Workload,
+        shard: Shard,
+        thread_count: Option<NonZeroUsize>,
+    ) -> Result<Self> {
+        let schedule = Schedule::new(&workload, shard);
+        let counts =
+            [Kind::Login, Kind::Refresh, Kind::Userinfo].map(|it| schedule.count_arrivals(it));
+        ensure!(
+            counts.iter().sum::<u64>() == schedule.count_all_arrivals(),
+            "a workload for the login service can have only logins, refreshes and userinfo calls"
+        );
+        let descriptor_count = splitpass_server::reserve_descriptors(3 * MAX_CONCURRENCY)?;
+        let thread_count = thread_count.map_or_else(std::thread::available_parallelism, Ok)?.get();
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let runtime =
+            builder.worker_threads(thread_count).event_interval(8).enable_all().build()?;
+        let flows = Arc::new(runtime.block_on(Flows::prepare(cluster, service, &workload, shard))?);
+        Ok(Self { flows, workload, shard, permit_count: descriptor_count as usize / 3, runtime })
+    }
+
+    /// Runs the schedule from `start_time`, and returns when all operations have ended.
+    pub(crate) fn run(&self, start_time: SystemTime) -> Result<Report> {
+        let delay = start_time.duration_since(SystemTime::now()).unwrap_or_default();
+        let run = Arc::new(Run {
+            flows: Arc::clone(&self.flows),
+            start: Instant::now() + delay,
+            timeout: Duration::from_millis(self.workload.timeout_ms.into()),
+            permits: Semaphore::new(self.permit_count),
+            report: Mutex::new(Report::new(self.workload.clone())),
+        });
+        let cpu_start = ProcessTime::try_now()?;
+        run_schedule(&run, Schedule::new(&self.workload, self.shard), &self.runtime);
+
+        let mut report = run.report.lock().clone();
+        let lag = Latencies::compute(&report.scheduling_lag, 0..usize::MAX);
+        report.generators.push(GeneratorUsage {
+            lag_p99_ms: lag.p99_ms,
+            worst_interval_lag_p99_ms: lag.worst_interval_p99_ms,
+            shard: self.shard,
+            start_time_ms: start_time.duration_since(SystemTime::UNIX_EPOCH)?.as_millis() as u64,
+            thread_count: self.runtime.metrics().num_workers() as u32,
+            cpu_time_s: cpu_start.try_elapsed()?.as_secs_f64(),
+        });
+        Ok(report)
+    }
+
+    /// Counts each kept login whose access token no longer works as a wrong result. Returns how many
+    /// it has checked.
+    pub(crate) fn check_kept_logins(&self, report: &mut Report) -> usize {
+        let results = self.runtime.block_on(self.flows.check_kept_logins());
+        for failure in results.iter().filter_map(|result| result.as_ref().err()) {
+            report.record_wrong_result(format!("after the run: {failure}"));
+        }
+        results.len()
+    }
 }
 
 fn run_schedule(run: &Arc<Run>, schedule: Schedule, runtime: &Runtime) {
