@@ -139,11 +139,11 @@ impl Documents {
         operator: OperatorIndex,
         document: &ClusterDocument,
     ) {
-        let get_revision = |cluster: &Cluster| cluster.get_operator(operator).get_revision();
+        let get_version = |cluster: &Cluster| cluster.get_operator(operator).get_version();
         let known = self.unsealed.iter().flatten().find(|it| it.get_document() == document);
         if let Some(merged) = known.cloned().or_else(|| self.merge(document)) {
             let entry = &mut self.unsealed[operator.to_offset()];
-            if entry.as_deref().is_none_or(|it| get_revision(it) <= get_revision(&merged)) {
+            if entry.as_deref().is_none_or(|it| get_version(it) <= get_version(&merged)) {
                 *entry = Some(merged);
                 self.select_routes();
             }
@@ -222,7 +222,7 @@ impl Documents {
             // The last of equal elements is the maximum.
             let unsealed = self.unsealed.iter().flatten();
             let candidates = unsealed.chain(self.iter_provisional()).chain([cluster]);
-            let route = candidates.max_by_key(|it| it.get_operator(operator).get_revision());
+            let route = candidates.max_by_key(|it| it.get_operator(operator).get_version());
             Arc::clone(route.unwrap_or(cluster))
         });
         if std::iter::zip(&routes, &self.view.routes)

@@ -274,8 +274,15 @@ impl Operation {
     }
 
     /// Returns whether the documents that are not yet fetched may give an update three holders.
+    ///
+    /// Placements only route, and an operator can replace its own without end, so none is awaited.
     pub fn awaits_cluster_update(&self) -> bool {
-        let updated = self.list_updated_operators();
+        let has_other_chains = |digest| {
+            !Cluster::have_same_chains(&digest, self.client.shared.get_cluster().get_digest())
+        };
+        let updated = OperatorSet::from_fn(|it| {
+            self.has_cluster_update(it) && self.get_cluster_digest(it).is_some_and(has_other_chains)
+        });
         let may_hold = |it| updated.contains(it) || self.client.shared.has_unadopted_update(it);
         !updated.is_empty() && OperatorSet::from_fn(may_hold).count() >= THRESHOLD
     }

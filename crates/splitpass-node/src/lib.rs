@@ -155,6 +155,7 @@ impl Node {
         Reply {
             time,
             cluster_revision: cluster.get_revision(),
+            placement_tag: cluster.get_placement_tag(),
             cluster_digest: *cluster.get_digest(),
             accepted_epochs: cluster.get_accepted_epochs(),
             result,

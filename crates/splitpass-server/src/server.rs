@@ -9,6 +9,7 @@ use rand::rand_core::UnwrapErr;
 use rand::rngs::SysRng;
 use splitpass_node::admission::{Admission, AdmissionParameters};
 use splitpass_node::{Job, Node, NodeParameters};
+use splitpass_protocol::cluster::Cluster;
 use splitpass_protocol::store::Store;
 use splitpass_store::DiskStore;
 use tokio::net::TcpListener;
@@ -259,7 +260,7 @@ impl Server {
     pub(crate) fn refresh_tls_roots(&self) {
         self.tls.send_if_modified(|tls| {
             let cluster = self.node.get_cluster();
-            let is_outdated = tls.cluster_digest != *cluster.get_digest();
+            let is_outdated = !Cluster::have_same_chains(&tls.cluster_digest, cluster.get_digest());
             if is_outdated {
                 *tls = Arc::new(TlsContext::new(tls.identity.clone(), &cluster));
             }

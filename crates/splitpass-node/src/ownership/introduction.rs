@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use splitpass_protocol::cluster::{Cluster, ClusterError, NodeAddress, OperatorChange};
-use splitpass_protocol::{OperatorIndex, Partition};
+use splitpass_protocol::OperatorIndex;
 
 use super::membership::EXCHANGE_TIMEOUT;
 use super::{PeerRequest, PeerResponse, call};
@@ -44,7 +44,7 @@ pub(super) async fn publish_own_updates(
     }
     for arbiter in node.operator.iter_peers() {
         let request = PeerRequest::OfferCluster(Box::new(cluster.get_document().clone()));
-        let address = cluster.get_owner(arbiter, Partition(0));
+        let address = cluster.get_voter(arbiter);
         if let Ok(PeerResponse::Cluster(document)) =
             call(node, arbiter, address, request, EXCHANGE_TIMEOUT).await
             && let Some(may_exchange) =

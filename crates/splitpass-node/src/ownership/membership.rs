@@ -10,7 +10,7 @@ use splitpass_protocol::cluster::{
 };
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::{Store, StoreError, Table, WriteBatch};
-use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, Partition};
+use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
 
 use super::{PeerRequest, PeerResponse, call, introduction};
 use crate::peer::build_variant_error;
@@ -19,10 +19,14 @@ use crate::{Node, PeerError};
 
 const CLUSTER_KEY: &[u8] = b"recovery/cluster";
 pub(super) const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(2);
+/// No size limit ends another operator's placements, and each costs a write and an exchange with every peer.
+const MIN_PLACEMENT_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Membership {
     update_lock: Mutex<()>,
+    /// When a new placement of each operator was last accepted, on the monotonic clock.
+    placement_times: Mutex<[Option<Duration>; OPERATOR_COUNT]>,
     /// Is held during [`follow_majority`], which all heartbeats of a round may call for.
     poll_lock: futures::lock::Mutex<()>,
     pub(super) introduction: introduction::Introduction,
@@ -37,7 +41,7 @@ impl Node {
     pub fn update_cluster(&self, document: &ClusterDocument) -> Result<(), Refusal> {
         self.advance_cluster(|cluster| {
             cluster.check_same_branch(self.operator, document)?;
-            cluster.merge(&self.defer_new_profile(cluster, document.clone()))
+            cluster.merge(&self.defer_updates(cluster, document.clone()))
         })
     }
 
@@ -46,7 +50,7 @@ impl Node {
         self.advance_cluster(|cluster| {
             cluster.check_same_branch(self.operator, document)?;
             ignore_refused_updates(
-                cluster.merge(&self.defer_new_profile(cluster, document.clone())),
+                cluster.merge(&self.defer_updates(cluster, document.clone())),
             )
         })
     }
@@ -55,7 +59,7 @@ impl Node {
     pub fn merge_peer_document(&self, mut document: ClusterDocument) -> Result<(), Refusal> {
         self.advance_cluster(|cluster| {
             cluster.attach_fork_proofs(&mut document);
-            ignore_refused_updates(cluster.merge(&self.defer_new_profile(cluster, document)))
+            ignore_refused_updates(cluster.merge(&self.defer_updates(cluster, document)))
         })
     }
 
@@ -76,7 +80,7 @@ impl Node {
     ) -> Result<(), Refusal> {
         self.advance_cluster(|cluster| match cluster.check_same_branch(sender, &document) {
             Ok(()) => {
-                ignore_refused_updates(cluster.merge(&self.defer_new_profile(cluster, document)))
+                ignore_refused_updates(cluster.merge(&self.defer_updates(cluster, document)))
             }
             Err(_) => Ok(None),
         })
@@ -97,20 +101,27 @@ impl Node {
         self.get_keys().validate(&cluster)
     }
 
-    /// Leaves a new Argon2 profile in `document` to [`follow_majority`], unless this node has a vote.
+    /// Leaves a placement within [`MIN_PLACEMENT_INTERVAL`] of the last to a later exchange, and a new
+    /// Argon2 profile in `document` to [`follow_majority`], unless this node has a vote.
     ///
     /// A client writes under a profile that any three operators' nodes list. Only among the owners of
     /// partition 0 does that prove that no competing update will take the profile's index.
-    fn defer_new_profile(
+    fn defer_updates(
         &self,
         cluster: &Cluster,
         mut document: ClusterDocument,
     ) -> ClusterDocument {
-        if !self.is_assigned(cluster, Partition(0))
+        if cluster.get_voter(self.operator).id != self.id
             && !self.has_undeferrable_profile(cluster, &document)
         {
             document.remove_latest_profile();
         }
+        let times = *self.ownership.membership.placement_times.lock();
+        let now = self.environment.get_monotonic_time();
+        document.placements.retain(|signed| {
+            let time = times[signed.update.operator.to_offset()];
+            time.is_none_or(|time| time + MIN_PLACEMENT_INTERVAL <= now)
+        });
         document
     }
 
@@ -123,7 +134,7 @@ impl Node {
             signed.signatures.iter().any(|signature| cluster.has_retired_key(signature))
         };
         let mut document = document.clone();
-        !self.is_assigned(cluster, Partition(0))
+        cluster.get_voter(self.operator).id != self.id
             && document.remove_latest_profile().is_some_and(|signed| {
                 !cluster.get_document().settings_updates.contains(&signed)
                     && !has_retired_signer(cluster, &signed)
@@ -142,7 +153,15 @@ impl Node {
             Refusal::InvalidRequest(format!("cluster.json is not accepted: {error}"))
         })?;
         if let Some(merged) = merged {
+            let (cluster, now) = (self.get_cluster(), self.environment.get_monotonic_time());
             store_update(self, &merged)?;
+            for operator in self.operator.iter_peers() {
+                let [old, new] = [&*cluster, &merged].map(|it| it.get_operator(operator));
+                if old.get_revision() == new.get_revision() && old.get_version() != new.get_version() {
+                    self.ownership.membership.placement_times.lock()[operator.to_offset()] =
+                        Some(now);
+                }
+            }
             *self.cluster.write() = Arc::new(merged);
         }
         Ok(())
@@ -255,7 +274,7 @@ async fn follow_majority(node: &Node) -> Result<(), Refusal> {
     let reports = fetch_reports(node, &node.get_cluster()).await;
     let reports = Reports(reports.each_ref().map(Option::as_ref));
     node.advance_cluster(|cluster| {
-        let has_vote = node.is_assigned(cluster, Partition(0));
+        let has_vote = cluster.get_voter(node.operator).id == node.id;
         let resolve_tie = || cluster.resolve_settings_tie(&reports).filter(|_| has_vote);
         Ok(cluster.merge_reports(&reports).or_else(resolve_tie))
     })
@@ -264,7 +283,7 @@ async fn follow_majority(node: &Node) -> Result<(), Refusal> {
 /// The owner of partition 0 answers for each operator, so that all nodes count the same five votes.
 async fn fetch_reports(node: &Node, cluster: &Cluster) -> [Option<Cluster>; OPERATOR_COUNT] {
     let fetch_report = |operator| async move {
-        let address = cluster.get_owner(operator, Partition(0));
+        let address = cluster.get_voter(operator);
         if (operator, address.id) == (node.operator, node.id) {
             return Some(cluster.clone());
         }

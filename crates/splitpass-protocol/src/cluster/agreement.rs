@@ -3,9 +3,12 @@
 //! An update that chains proves who signed it, but not that anyone else has seen it. Of three
 //! operators that hold it one is honest, and passes it on to all others.
 
+use std::borrow::Cow;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::merge::{Vouching, count_common_updates, count_replacements, needs_quorum};
+use super::placement::adopt_placements;
 use super::{Cluster, ClusterDocument, ClusterError, SettingsUpdate, SignedUpdate};
 use crate::statement::OperatorSignature;
 use crate::subsets::select_by_rank;
@@ -90,6 +93,9 @@ impl Reports<'_> {
                 };
                 reports.iter().filter(has_update).count() >= holder_count
             });
+            document.placements.retain(|signed| {
+                reports.iter().filter(|it| it.placements.contains(signed)).count() >= holder_count
+            });
             Some(document)
         })
     }
@@ -162,6 +168,11 @@ impl Cluster {
             document.forked_keys = confirmed.forked_keys;
             if document != current.document {
                 latest = Self::verify(document).ok().or(latest);
+            }
+            let mut cluster = Cow::Borrowed(latest.as_ref().unwrap_or(self));
+            adopt_placements(&mut cluster, &confirmed.placements);
+            if let Cow::Owned(cluster) = cluster {
+                latest = Some(cluster);
             }
         }
         latest.filter(|cluster| cluster.digest != self.digest)

@@ -1,5 +1,7 @@
 //! The stored and transmitted form of `cluster.json`.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -16,7 +18,7 @@ use crate::{ClusterId, NodeId, OPERATOR_COUNT, OperatorIndex, implement_signable
 pub(super) const FORMAT_VERSION: u32 = 1;
 
 /// The unverified contents of `cluster.json`.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "JsonDocument", into = "JsonDocument")]
 pub struct ClusterDocument {
     /// [`Self::FORMAT_VERSION`], or 1 in a verified document that version 1 can hold.
@@ -30,6 +32,9 @@ pub struct ClusterDocument {
     /// The [`OperatorChange::AddKeys`] updates of branches that fork from `operator_updates`, and for
     /// each operator at most one other update, which proves a fork.
     pub forked_keys: Vec<SignedUpdate<OperatorUpdate>>,
+    /// Each operator's latest [`super::Placement`]. The encodings append them to `forked_keys`, where
+    /// release 0.4.1 drops them. It would refuse a document with another member.
+    pub placements: Vec<SignedUpdate<OperatorUpdate>>,
 }
 
 /// The JSON form also states the identifier, so that an edited file is refused by name instead of
@@ -132,6 +137,7 @@ impl ClusterDocument {
             operator_updates: Default::default(),
             settings_updates: Vec::new(),
             forked_keys: Vec::new(),
+            placements: Vec::new(),
         }
     }
 
@@ -167,15 +173,31 @@ impl ClusterDocument {
     }
 }
 
+impl BorshSerialize for ClusterDocument {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { format_version, genesis, operator_updates, settings_updates, .. } = self;
+        let updates = (operator_updates, settings_updates, self.list_unchained_updates());
+        borsh::to_writer(writer, &(format_version, genesis, updates))
+    }
+}
+
+impl BorshDeserialize for ClusterDocument {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let format_version = u32::deserialize_reader(reader)?;
+        let mut document = Self::new(Genesis::deserialize_reader(reader)?);
+        document.format_version = format_version;
+        document.operator_updates = BorshDeserialize::deserialize_reader(reader)?;
+        document.settings_updates = Vec::deserialize_reader(reader)?;
+        document.set_unchained_updates(Vec::deserialize_reader(reader)?);
+        Ok(document)
+    }
+}
+
 impl From<ClusterDocument> for JsonDocument {
     fn from(document: ClusterDocument) -> Self {
-        let ClusterDocument {
-            format_version,
-            genesis,
-            operator_updates,
-            settings_updates,
-            forked_keys,
-        } = document;
+        let forked_keys = document.list_unchained_updates();
+        let ClusterDocument { format_version, genesis, operator_updates, settings_updates, .. } =
+            document;
         let cluster_id = genesis.compute_cluster_id();
         Self {
             format_version,
@@ -204,7 +226,10 @@ impl TryFrom<JsonDocument> for ClusterDocument {
             return Err("cluster_id is not the hash of genesis: the file was edited; \
                         only `splitpass operator` commands can change a cluster");
         }
-        Ok(Self { format_version, genesis, operator_updates, settings_updates, forked_keys })
+        let mut document =
+            Self { format_version, operator_updates, settings_updates, ..Self::new(genesis) };
+        document.set_unchained_updates(forked_keys);
+        Ok(document)
     }
 }
 

@@ -12,6 +12,7 @@ use splitpass_crypto::{
 
 use super::error::{ClusterError, SignatureError, ensure_valid};
 use super::fork::ForkedKeys;
+use super::placement::AdoptedPlacement;
 use super::settings::name_field;
 use super::{KeyPolicy, OperatorChange, RegistrarLimits, ShardMap};
 use crate::{NodeId, OperatorIndex, Partition};
@@ -77,6 +78,7 @@ pub struct Operator {
     nodes: LiteMap<NodeId, NodeAddress>,
     shard_map: ShardMap,
     shard_map_version: u64,
+    pub(super) placement: Option<AdoptedPlacement>,
     registrar_limits: Vec<RegistrarLimits>,
     pub(super) revision: u64,
     pub(super) head: Digest,
@@ -220,11 +222,16 @@ impl Operator {
 
     /// Returns the node that owns `partition`, or the last partition if it is out of range.
     pub fn get_owner(&self, partition: Partition) -> &NodeAddress {
-        &self.nodes[&self.shard_map.get_owner(partition)]
+        &self.nodes[&self.get_shard_map().get_owner(partition)]
     }
 
-    /// Returns the assignment of partitions to nodes.
+    /// Returns the assignment of partitions to nodes, with the placement's moves.
     pub fn get_shard_map(&self) -> &ShardMap {
+        self.placement.as_ref().map_or(&self.shard_map, |it| &it.shard_map)
+    }
+
+    /// Returns the shard map in the chain.
+    pub fn get_base_shard_map(&self) -> &ShardMap {
         &self.shard_map
     }
 
@@ -238,7 +245,7 @@ impl Operator {
         })
     }
 
-    /// Returns a number that increases with every new shard map, from 0.
+    /// Returns a number that increases with every new base shard map, from 0.
     pub fn get_shard_map_version(&self) -> u64 {
         self.shard_map_version
     }
@@ -263,6 +270,7 @@ impl Operator {
             nodes: LiteMap::new(),
             shard_map: entry.shard_map.clone(),
             shard_map_version: 0,
+            placement: None,
             registrar_limits: Vec::new(),
             revision: 0,
             head,

@@ -1,11 +1,14 @@
 //! Verification of the chains of updates, and the rule by which a pinned document advances.
 
+use std::borrow::Cow;
+
 use borsh::BorshSerialize;
 use splitpass_crypto::Digest;
 
 use super::entry::MAX_TLS_ROOT_BYTES;
 use super::error::ensure_valid;
 use super::fork::MAX_FORKED_KEY_COUNT;
+use super::placement::{MAX_PLACEMENT_RANGE_COUNT, adopt_placements};
 use super::{
     Cluster, ClusterDocument, ClusterError, KeyPolicy, Operator, OperatorChange, OperatorKeys,
     OperatorUpdate, Settings, SettingsUpdate, SignedUpdate,
@@ -22,6 +25,7 @@ const MAX_FORKED_BYTES: usize = MAX_FORKED_KEY_COUNT * (MAX_TLS_ROOT_BYTES + 256
 const _: () = assert!(
     2 * MAX_PART_BYTES
         + OPERATOR_COUNT * (MAX_PART_BYTES + MAX_REPLACEMENT_BYTES + MAX_FORKED_BYTES)
+        + OPERATOR_COUNT * (MAX_PLACEMENT_RANGE_COUNT * 6 + 256)
         + 1024
         < crate::message::MAX_REPLY_BYTES
 );
@@ -86,8 +90,11 @@ impl Cluster {
                 hash_with_domain("splitpass/1/cluster-forks", &(cluster.digest, forks));
         }
         document.format_version = document.compute_format_version();
+        let placements = std::mem::take(&mut document.placements);
         cluster.document = document;
-        Ok(cluster)
+        let mut cluster = Cow::Owned(cluster);
+        adopt_placements(&mut cluster, &placements);
+        Ok(cluster.into_owned())
     }
 
     /// Returns this cluster with the updates that only `document` has, or `None` if it has none.
@@ -167,9 +174,12 @@ impl Cluster {
                 _ => cluster = Some(verified),
             }
         }
-        match cluster.filter(|cluster| cluster.digest != self.digest) {
-            None => result.and(refusal),
-            cluster => Ok(cluster),
+        let cluster = cluster.filter(|cluster| cluster.digest != self.digest);
+        let mut cluster = cluster.map_or(Cow::Borrowed(self), Cow::Owned);
+        adopt_placements(&mut cluster, &document.placements);
+        match cluster {
+            Cow::Borrowed(_) => result.and(refusal),
+            Cow::Owned(cluster) => Ok(Some(cluster)),
         }
     }
 
@@ -188,6 +198,8 @@ impl Cluster {
     }
 
     /// Returns this cluster with `change` made to the entry of the operator that holds `keys`.
+    ///
+    /// A new shard map ends the placement. Otherwise that is signed again if its key is no longer current.
     pub fn change_own_entry(
         &self,
         keys: &OperatorKeys,
@@ -195,7 +207,17 @@ impl Cluster {
     ) -> Result<Self, ClusterError> {
         let update = self.propose_operator_change(keys.get_operator(), change);
         let signatures = vec![keys.sign(self, &update)];
-        self.append_operator_update(SignedUpdate { update, signatures })
+        let cluster = self.append_operator_update(SignedUpdate { update, signatures })?;
+        let [old, new] = [self, &cluster].map(|it| it.get_operator(keys.get_operator()));
+        match old.get_placement() {
+            Some(placement)
+                if old.get_shard_map_version() == new.get_shard_map_version()
+                    && old.get_placement_epoch() != Some(new.get_key_epoch()) =>
+            {
+                cluster.set_placement(keys, placement)
+            }
+            _ => Ok(cluster),
+        }
     }
 
     /// Returns whether `digest` is the start or a link of the chain of `operator`.
@@ -268,6 +290,7 @@ impl Cluster {
         Ok(Self {
             id,
             digest: head,
+            placement_tag: 0,
             revision: 0,
             document: ClusterDocument::new(genesis.clone()),
             settings: genesis.settings.clone(),

@@ -3,7 +3,8 @@
 //! A [`ClusterDocument`] holds a [`Genesis`], whose hash is the cluster's identifier, and six
 //! append-only chains of signed updates: one for each operator and one for the settings. A
 //! [`Cluster`] is the result of verifying and applying all of them. The chains are independent, so
-//! operators update their entries concurrently and [`Cluster::merge`] takes the union.
+//! operators update their entries concurrently and [`Cluster::merge`] takes the union. Each operator
+//! may also have one [`Placement`], which overrides its shard map.
 
 mod agreement;
 mod document;
@@ -14,6 +15,7 @@ mod generate;
 mod key_file;
 mod keys;
 mod merge;
+mod placement;
 mod registrars;
 mod settings;
 mod shard_map;
@@ -36,6 +38,8 @@ pub use self::key_file::{
     parse_application_key, parse_migration_key, parse_registrar_key, parse_relay_key,
 };
 pub use self::keys::{EnumerationContribution, EpochKeys, OperatorKeys, combine_contributions};
+pub(crate) use self::placement::toggle_placement_tag;
+pub use self::placement::{EntryVersion, MAX_PLACEMENT_RANGE_COUNT, Placement};
 pub use self::registrars::{Permission, RegistrarLimits, TicketSettings};
 pub use self::settings::{Settings, SignUp};
 pub use self::shard_map::{ShardMap, ShardRange};
@@ -49,6 +53,7 @@ use crate::{AccountId, ClusterId, NodeId, OPERATOR_COUNT, OperatorIndex, Partiti
 pub struct Cluster {
     id: ClusterId,
     digest: Digest,
+    placement_tag: u32,
     revision: u64,
     document: ClusterDocument,
     settings: Settings,
@@ -97,7 +102,7 @@ impl Cluster {
         self.revision
     }
 
-    /// Returns a hash that is equal for two clusters exactly if they hold the same updates.
+    /// Returns a hash that is equal for two clusters exactly if they hold the same updates and placements.
     pub fn get_digest(&self) -> &Digest {
         &self.digest
     }
@@ -130,6 +135,14 @@ impl Cluster {
     /// Returns the node to which the shard map of `operator` assigns `partition`.
     pub fn get_owner(&self, operator: OperatorIndex, partition: Partition) -> &NodeAddress {
         self.get_operator(operator).get_owner(partition)
+    }
+
+    /// Returns the node that answers for `operator` when updates compete: the owner of partition 0 in
+    /// the base shard map. No placement moves that role, because release 0.4.1 would not follow.
+    pub fn get_voter(&self, operator: OperatorIndex) -> &NodeAddress {
+        let entry = self.get_operator(operator);
+        let id = entry.get_base_shard_map().get_owner(Partition(0));
+        entry.get_node(id).expect("every owner is listed")
     }
 
     /// Returns which of [`RELAY_RANGE_COUNT`] equal ranges of partitions names the relay for `partition`.

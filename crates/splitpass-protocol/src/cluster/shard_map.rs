@@ -10,7 +10,7 @@ use crate::{NodeId, Partition};
 
 /// Contiguous ranges in ascending order that together cover every partition.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub struct ShardMap(Vec<ShardRange>);
+pub struct ShardMap(pub(super) Vec<ShardRange>);
 
 /// The partitions from `first` to `last`, inclusive, and their owner.
 #[derive(
@@ -74,6 +74,15 @@ impl ShardMap {
         Self::from_owners(self.iter_owners().map(|id| if id == old_node { new_node } else { id }))
     }
 
+    /// Returns the map with the owners in `ranges`, which must lie within its partitions.
+    pub fn reassign_ranges<'a>(&self, ranges: impl IntoIterator<Item = &'a ShardRange>) -> Self {
+        let mut owners: Vec<_> = self.iter_owners().collect();
+        for range in ranges {
+            owners[range.first.0.into()..=range.last.0.into()].fill(range.node);
+        }
+        Self::from_owners(owners)
+    }
+
     /// Returns a map that is balanced over `nodes` and moves the fewest partitions possible.
     ///
     /// Neighbouring nodes give up adjacent partitions and each receiver takes consecutive ones,
@@ -113,7 +122,7 @@ impl ShardMap {
     }
 
     /// Returns the owner of `partition`, or of the last partition if it is out of range.
-    pub(super) fn get_owner(&self, partition: Partition) -> NodeId {
+    pub fn get_owner(&self, partition: Partition) -> NodeId {
         self.get_range(partition).node
     }
 

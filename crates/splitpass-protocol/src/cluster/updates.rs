@@ -53,7 +53,8 @@ struct ClusterUpdates<'a> {
     omitted_digest: Digest,
     operator_updates: [Cow<'a, [SignedUpdate<OperatorUpdate>]>; OPERATOR_COUNT],
     settings_updates: Cow<'a, [SignedUpdate<SettingsUpdate>]>,
-    forked_keys: Cow<'a, [SignedUpdate<OperatorUpdate>]>,
+    /// The forked keys and the placements.
+    unchained_updates: Vec<SignedUpdate<OperatorUpdate>>,
 }
 
 impl ClusterDocument {
@@ -78,7 +79,7 @@ impl Cluster {
                 document.operator_updates[offset][lengths.operators[offset] as usize..].into()
             }),
             settings_updates: document.settings_updates[lengths.settings as usize..].into(),
-            forked_keys: (&document.forked_keys).into(),
+            unchained_updates: document.list_unchained_updates(),
         };
         let mut buffer = Cursor::new([0; MAX_UPDATES_PAGE_COUNT * PAGE_BYTES]);
         updates.serialize(&mut buffer).ok()?;
@@ -111,7 +112,7 @@ impl Cluster {
         }
         document.settings_updates.truncate(lengths.settings as usize);
         document.settings_updates.extend_from_slice(&updates.settings_updates);
-        document.forked_keys = updates.forked_keys.into_owned();
+        document.set_unchained_updates(updates.unchained_updates);
         document.format_version = document.compute_format_version();
         Some(document)
     }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use splitpass_protocol::cluster::Cluster;
-use splitpass_protocol::{OperatorIndex, Partition};
+use splitpass_protocol::OperatorIndex;
 use splitpass_server::AdminRequest;
 use splitpass_setup::Proposal;
 
@@ -35,7 +35,7 @@ pub(super) async fn apply_proposal(
     let count_profiles = |cluster: &Cluster| cluster.get_settings().argon2_profiles.len();
     let has_new_profile =
         count_profiles(&cluster) > count_profiles(session.directory.get_cluster());
-    let owner = cluster.get_owner(session.directory.get_operator(), Partition(0));
+    let owner = cluster.get_voter(session.directory.get_operator());
     let describe_owners = || {
         format!(
             "a proposal with --argon2 needs the node that owns partition 0 at three operators, among \

@@ -92,11 +92,12 @@ pub(super) async fn reshard(mut session: AdminSession, arguments: ReshardArgumen
     let mut owners = session.list_nodes();
     owners.retain(|node| shard_map.get_ranges().iter().any(|range| range.node == node.id));
 
-    let current_map = session.directory.get_entry().get_shard_map();
+    let entry = session.directory.get_entry();
+    let current_map = entry.get_shard_map();
     let moved_count = std::iter::zip(current_map.iter_owners(), shard_map.iter_owners())
         .filter(|(old_owner, new_owner)| old_owner != new_owner)
         .count();
-    if moved_count > 0 {
+    if moved_count > 0 || *entry.get_base_shard_map() != shard_map {
         for status in session.fetch_statuses(&owners).await {
             status.context("every node of the new shard map must be running")?;
         }
@@ -139,7 +140,7 @@ fn plan_shard_map(
     let remaining_ids: Vec<_> =
         entry.iter_nodes().map(|node| node.id).filter(|id| !leaving_ids.contains(id)).collect();
     ensure!(!remaining_ids.is_empty(), "no node would remain; run `operator add-node` first");
-    let mut shard_map = entry.get_shard_map().clone();
+    let mut shard_map = entry.get_base_shard_map().clone();
     for &(old_id, new_id) in &arguments.replace {
         ensure!(
             remaining_ids.contains(&NodeId(new_id)),

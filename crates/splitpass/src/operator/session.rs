@@ -10,7 +10,7 @@ use futures::stream::FuturesOrdered;
 use futures::{StreamExt, TryFutureExt};
 use splitpass_protocol::cluster::{Cluster, NodeAddress, OperatorChange};
 use splitpass_protocol::subsets::OperatorSet;
-use splitpass_protocol::{OperatorIndex, Partition, THRESHOLD};
+use splitpass_protocol::{OperatorIndex, THRESHOLD};
 use splitpass_server::{AdminRequest, AdminResponse, MIN_HOLDER_COUNT, NodeStatus, PeerClient};
 use splitpass_setup::OperatorDirectory;
 
@@ -216,7 +216,7 @@ impl AdminSession {
     /// Only the owners of partition 0 count, because a competing proposal wins if three of those hold it.
     pub(super) async fn propagate_proposal(&self, cluster: &Cluster) -> Result<()> {
         let has_vote =
-            |(operator, node): Target<'_>| node.id == cluster.get_owner(operator, Partition(0)).id;
+            |(operator, node): Target<'_>| node.id == cluster.get_voter(operator).id;
         self.propagate_update(cluster, has_vote).await
     }
 
@@ -254,7 +254,7 @@ impl AdminSession {
             }
             // Nodes follow the update that three of these five hold.
             let competing_operators = OperatorSet::from_fn(|operator| {
-                competing_nodes.contains(&(operator, cluster.get_owner(operator, Partition(0)).id))
+                competing_nodes.contains(&(operator, cluster.get_voter(operator).id))
             });
             ensure!(competing_operators.count() < THRESHOLD, COMPETING_UPDATE_MESSAGE);
             targets = lagging_targets;

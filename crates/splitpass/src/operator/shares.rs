@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use splitpass_node::shares::{RESERVATION_LIFETIME, ShareCounts};
 use splitpass_protocol::cluster::NodeAddress;
-use splitpass_protocol::{OperatorIndex, Partition};
+use splitpass_protocol::OperatorIndex;
 use splitpass_server::{AdminError, AdminRequest, AdminResponse};
 use splitpass_setup::OperatorDirectory;
 
@@ -41,7 +41,7 @@ impl ShareLossOption {
         let (cluster, is_forced) = (directory.get_cluster(), self.accept_share_loss == Some(None));
         // In ascending order, so that one of two commands gets all its reservations.
         for operator in replaced.iter_peers() {
-            let target = (operator, cluster.get_owner(operator, Partition(0)).id);
+            let target = (operator, cluster.get_voter(operator).id);
             let revision = cluster.get_revision();
             let request = AdminRequest::ReserveReplacement { target, replaced, revision };
             let response = client.administer(&own_node, &request).await;

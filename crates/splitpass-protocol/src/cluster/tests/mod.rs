@@ -4,6 +4,7 @@ use rand_core::SeedableRng;
 use super::*;
 
 mod forks;
+mod placements;
 mod updates;
 
 struct Fixture {
