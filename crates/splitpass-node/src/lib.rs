@@ -6,6 +6,7 @@
 //! |---|---|
 //! | `pipeline` | A client's request, from its bytes to its reply. Drivers implement its [`Ingress`]. |
 //! | `admission` | Which packets are served, and in which order |
+//! | `balance` | Which partitions leave a slow or dead node |
 //! | `takeover` | Rebuilds and resharding |
 //! | `login`, `paxos` | Logins and the guess limit; deciding writes |
 //! | `shares`, `tickets`, `pending_resets`, `lease` | Recovering shares; what permits or delays a write |
@@ -22,6 +23,7 @@
 
 pub mod admission;
 mod audit_budget;
+pub mod balance;
 mod environment;
 mod expiring_map;
 mod lease;
@@ -92,6 +94,7 @@ pub struct Node {
     store: Arc<dyn Store>,
     environment: Arc<dyn Environment>,
     is_backlogged: AtomicBool,
+    load_monitor: parking_lot::Mutex<balance::LoadMonitor>,
     pending_resets: pending_resets::PendingResets,
     ticket_caps: tickets::Caps,
     registrar_keys: tickets::RegistrarKeys,
@@ -128,6 +131,7 @@ impl Node {
             repair: repair::State::load(&parameters)?,
             is_backlogged: AtomicBool::new(false),
             write_halves: Default::default(),
+            load_monitor: Default::default(),
             shares: Default::default(),
             pending_resets: Default::default(),
             ticket_caps: Default::default(),

@@ -10,7 +10,9 @@ use splitpass_crypto::{
 };
 
 use crate::account::{WriteIntent, WriteValue};
-use crate::cluster::{AcceptedEpochs, ClusterDocument, UpdatesPage, UpdatesRequest, toggle_placement_tag};
+use crate::cluster::{
+    AcceptedEpochs, ClusterDocument, UpdatesPage, UpdatesRequest, toggle_placement_tag,
+};
 use crate::encoding::{DecodeError, decode, encode, read_extension, write_extension};
 use crate::statement::{Authorization, Certified, OperatorSignature, SessionClaims, Statement};
 use crate::ticket::{TicketError, TicketProof};

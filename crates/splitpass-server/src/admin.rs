@@ -10,13 +10,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use splitpass_crypto::{Digest, PublicSigningKey};
 use splitpass_node::NetworkError;
+use splitpass_node::balance::{MoveSurvey, NodeReport};
 use splitpass_node::login::AttemptReport;
 use splitpass_node::shares::{MissingCopies, ShareCounts};
 use splitpass_protocol::cluster::{ClusterDocument, NodeAddress};
 use splitpass_protocol::encoding::{DecodeError, encode};
 use splitpass_protocol::store::Store;
-use splitpass_protocol::{AccountId, NodeId, OperatorIndex};
+use splitpass_protocol::{AccountId, NodeId, OperatorIndex, Partition};
 
+use crate::load_samples::measure_disk;
 use crate::server::Server;
 
 const PEER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -80,6 +82,11 @@ pub enum AdminRequest {
     },
     /// Stores at each peer a copy of every share whose key is retired. Answered by [`AdminResponse::Done`].
     ReplicateShares,
+    /// Answered by [`AdminResponse::Report`].
+    GetReport,
+    /// Asks whether the node could take these partitions over from that one. Answered by
+    /// [`AdminResponse::Survey`].
+    SurveyMove(NodeId, Vec<Partition>),
 }
 
 /// The response to an [`AdminRequest`].
@@ -107,6 +114,10 @@ pub enum AdminResponse {
         /// False while another operator is being replaced.
         is_granted: bool,
     },
+    /// See [`AdminRequest::GetReport`].
+    Report(NodeReport),
+    /// See [`AdminRequest::SurveyMove`].
+    Survey(MoveSurvey),
 }
 
 /// A node's readiness, and the progress of takeovers and key rotation.
@@ -198,6 +209,13 @@ async fn serve_request(
             let (node, stored_record_count) =
                 (server.config.node, server.node.count_stored_records());
             return Ok(AdminResponse::Description { node, stored_record_count });
+        }
+        AdminRequest::GetReport => {
+            let report = server.node.build_report(measure_disk(server)?);
+            return Ok(AdminResponse::Report(NodeReport { is_ready: server.is_ready(), ..report }));
+        }
+        AdminRequest::SurveyMove(source, partitions) => {
+            return Ok(AdminResponse::Survey(server.node.survey_move(source, &partitions).await?));
         }
         AdminRequest::GetCluster => return Ok(get_cluster()),
         AdminRequest::GetPeerCluster(operator, node) => {
@@ -345,6 +363,8 @@ impl AdminRequest {
     fn get_audited_action(&self) -> Option<&'static str> {
         match self {
             Self::GetStatus
+            | Self::GetReport
+            | Self::SurveyMove(..)
             | Self::Describe
             | Self::CatchUp
             | Self::ReplicateShares

@@ -19,6 +19,7 @@ pub mod fuzzing;
 mod https;
 mod ingress;
 mod link_replies;
+mod load_samples;
 mod logging;
 mod memory;
 mod monitoring;

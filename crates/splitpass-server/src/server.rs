@@ -24,6 +24,7 @@ use crate::environment::SystemEnvironment;
 use crate::files::{Credentials, build_store_options, load_cluster};
 use crate::https::serve_clients;
 use crate::ingress::{MAX_NEW_REQUEST_COUNT, serve_queue};
+use crate::load_samples::sample_load;
 use crate::monitoring::{Metrics, serve_monitoring};
 use crate::peer::serve_peers;
 use crate::relay_link::RelayLinks;
@@ -208,6 +209,7 @@ impl Server {
             peer_listener,
         ));
         background.spawn(Arc::clone(&server.audit_log).follow_backlog(Arc::clone(&server.node)));
+        background.spawn(sample_load(Arc::clone(&server), Arc::clone(&executors.workers)));
         background.spawn(watch_cluster(Arc::clone(&server.node), peers, server.config.operator));
         if let Some(listener) = metrics_listener {
             let listener = TcpListener::from_std(listener).map_err(ServerError::Runtime)?;

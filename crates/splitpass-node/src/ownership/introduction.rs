@@ -6,8 +6,8 @@
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use splitpass_protocol::cluster::{Cluster, ClusterError, NodeAddress, OperatorChange};
 use splitpass_protocol::OperatorIndex;
+use splitpass_protocol::cluster::{Cluster, ClusterError, NodeAddress, OperatorChange};
 
 use super::membership::EXCHANGE_TIMEOUT;
 use super::{PeerRequest, PeerResponse, call};

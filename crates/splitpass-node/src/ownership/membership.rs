@@ -49,9 +49,7 @@ impl Node {
     pub fn reload_cluster(&self, document: &ClusterDocument) -> Result<(), Refusal> {
         self.advance_cluster(|cluster| {
             cluster.check_same_branch(self.operator, document)?;
-            ignore_refused_updates(
-                cluster.merge(&self.defer_updates(cluster, document.clone())),
-            )
+            ignore_refused_updates(cluster.merge(&self.defer_updates(cluster, document.clone())))
         })
     }
 
@@ -79,9 +77,7 @@ impl Node {
         document: ClusterDocument,
     ) -> Result<(), Refusal> {
         self.advance_cluster(|cluster| match cluster.check_same_branch(sender, &document) {
-            Ok(()) => {
-                ignore_refused_updates(cluster.merge(&self.defer_updates(cluster, document)))
-            }
+            Ok(()) => ignore_refused_updates(cluster.merge(&self.defer_updates(cluster, document))),
             Err(_) => Ok(None),
         })
     }
@@ -106,11 +102,7 @@ impl Node {
     ///
     /// A client writes under a profile that any three operators' nodes list. Only among the owners of
     /// partition 0 does that prove that no competing update will take the profile's index.
-    fn defer_updates(
-        &self,
-        cluster: &Cluster,
-        mut document: ClusterDocument,
-    ) -> ClusterDocument {
+    fn defer_updates(&self, cluster: &Cluster, mut document: ClusterDocument) -> ClusterDocument {
         if cluster.get_voter(self.operator).id != self.id
             && !self.has_undeferrable_profile(cluster, &document)
         {
@@ -157,7 +149,9 @@ impl Node {
             store_update(self, &merged)?;
             for operator in self.operator.iter_peers() {
                 let [old, new] = [&*cluster, &merged].map(|it| it.get_operator(operator));
-                if old.get_revision() == new.get_revision() && old.get_version() != new.get_version() {
+                if old.get_revision() == new.get_revision()
+                    && old.get_version() != new.get_version()
+                {
                     self.ownership.membership.placement_times.lock()[operator.to_offset()] =
                         Some(now);
                 }

@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_crypto::{Digest, Signature};
-use splitpass_protocol::cluster::ClusterDocument;
-use splitpass_protocol::{NodeId, OPERATOR_COUNT, THRESHOLD, Timestamp};
+use splitpass_protocol::cluster::{ClusterDocument, EntryVersion};
+use splitpass_protocol::{NodeId, OPERATOR_COUNT, Partition, THRESHOLD, Timestamp};
 
 use super::{ClockReport, PartitionRange, SignedClaim, SignedPosition, SteadyClock};
 
@@ -25,6 +25,13 @@ pub enum PeerRequest {
     GetSteadyClock,
     /// Answered by [`PeerResponse::ElapsedTime`].
     GetElapsedTime(Timestamp),
+    /// Answered by [`PeerResponse::MoveInspection`], if the receiver serves all `partitions`.
+    InspectMove {
+        /// The node of the sender's operator that would give them up.
+        source: NodeId,
+        /// In ascending order.
+        partitions: Vec<Partition>,
+    },
 }
 
 /// The response to a [`PeerRequest`].
@@ -40,6 +47,13 @@ pub enum PeerResponse {
     ElapsedTime {
         /// Since the requested time, or since the receiver's time last stepped forward if that is less.
         elapsed_ms: u64,
+    },
+    /// See [`PeerRequest::InspectMove`].
+    MoveInspection {
+        /// Of the sender's entry in the receiver's `cluster.json`.
+        version: EntryVersion,
+        /// For how long the source has answered no heartbeat.
+        silence_s: u32,
     },
 }
 

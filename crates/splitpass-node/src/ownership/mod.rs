@@ -16,10 +16,10 @@ mod time_ranges;
 
 use std::time::Duration;
 
-use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::cluster::{ClusterDocument, NodeAddress};
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::StoreError;
+use splitpass_protocol::{NodeId, OperatorIndex, Partition};
 
 pub use self::claim::{Claim, PartitionRange, SignedClaim};
 pub use self::clock::{ClockReport, SteadyClock};
@@ -73,6 +73,9 @@ pub(crate) fn handle_peer_request(
         PeerRequest::GetElapsedTime(start_time) => {
             Ok(PeerResponse::ElapsedTime { elapsed_ms: node.measure_time_since(start_time) })
         }
+        PeerRequest::InspectMove { source, partitions } => {
+            inspect_move(node, sender, source, &partitions)
+        }
         PeerRequest::Heartbeat(request) => heartbeat::answer_heartbeat(node, sender, *request),
     }
 }
@@ -90,6 +93,26 @@ impl Node {
             _ => Err(build_variant_error()),
         }
     }
+}
+
+fn inspect_move(
+    node: &Node,
+    sender: OperatorIndex,
+    source: NodeId,
+    partitions: &[Partition],
+) -> Result<PeerResponse, Refusal> {
+    let cluster = node.get_cluster();
+    if !partitions.is_sorted_by(|first, second| first < second) {
+        return Err(Refusal::InvalidRequest("the partitions do not ascend".to_owned()));
+    }
+    for &partition in partitions {
+        PartitionRange::from_partition(partition).validate(&cluster)?;
+        node.lock_partition(partition).check_serving()?;
+    }
+    Ok(PeerResponse::MoveInspection {
+        version: cluster.get_operator(sender).get_version(),
+        silence_s: node.measure_silence(sender, source).as_secs() as u32,
+    })
 }
 
 fn build_cluster_response(node: &Node) -> PeerResponse {

@@ -83,18 +83,24 @@ async fn transfer_and_serve<F: Future<Output = Result<u32, PeerError>>>(
         has_current_quorum(rule, sources, node.lock_partition(partition).get_epochs())
     });
     let fetch_own_state = async {
-        if let Some(predecessor) = node.takeover.predecessors.get_predecessor(node, partition)
-            && let Ok(state) = predecessor.fetch_operator_state(node, partition).await
-        {
-            let log = attempts::fetch_predecessor_log(node, partition, &predecessor).await;
-            // The predecessor may itself have had copies left to fetch.
-            return (Some(state), log, None);
+        let is_required = || succession::get_required_predecessor(node, partition).is_some();
+        if let Some(predecessor) = node.takeover.predecessors.get_predecessor(node, partition) {
+            match predecessor.fetch_operator_state(node, partition).await {
+                Ok(state) => {
+                    let log = attempts::fetch_predecessor_log(node, partition, &predecessor).await;
+                    // The predecessor may itself have had copies left to fetch.
+                    return (log.is_some() || !is_required()).then_some((Some(state), log, None));
+                }
+                Err(PeerError::Unreachable(_)) if is_required() => return None,
+                Err(_) => {}
+            }
         }
-        (None, None, approval_copies::fetch_copies(node, partition, signed).await)
+        Some((None, None, approval_copies::fetch_copies(node, partition, signed).await))
     };
     let transfers = node.environment.run_with_timeout(FENCE_TIMEOUT, transfers);
-    let (result, (operator_state, log, copies)) = join(transfers, fetch_own_state).await;
+    let (result, own_state) = join(transfers, fetch_own_state).await;
     let sources = result.ok_or(TakeoverError::Timeout("claim"))??;
+    let (operator_state, log, copies) = own_state.ok_or(TakeoverError::SilentPredecessor)?;
     if let Some(log) = log {
         attempts::import_predecessor_log(node, partition, log).await?;
     }

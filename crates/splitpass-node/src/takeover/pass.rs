@@ -22,7 +22,7 @@ use splitpass_protocol::store::StoreError;
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, Partition};
 
 pub(super) use self::precopy::probe_peers;
-use super::{PeerRequest, PeerResponse, call, fence, new_cluster, precopy};
+use super::{PeerRequest, PeerResponse, call, fence, new_cluster, precopy, succession};
 use crate::ownership::loss_epoch::compute_claim_epoch;
 use crate::ownership::partitions::{DataState, iter_partitions};
 use crate::ownership::{Claim, PartitionClaims, PartitionRange, SignedClaim};
@@ -63,6 +63,8 @@ pub(super) enum TakeoverError {
     Timeout(&'static str),
     #[error("a later claim or shard map supersedes this node's claim")]
     Superseded,
+    #[error("the previous owner does not answer, and the placement does not list it as lost")]
+    SilentPredecessor,
     #[error("the claim's epoch depends on the time: {0}")]
     UntrustedTime(Refusal),
     #[error(transparent)]
@@ -77,7 +79,10 @@ impl TakeoverError {
         match self {
             Self::NoQuorum { step, .. } => *step != PROBE_STEP,
             Self::Timeout(_) | Self::Peer(_) => true,
-            Self::Superseded | Self::UntrustedTime(_) | Self::Store(_) => false,
+            Self::Superseded
+            | Self::SilentPredecessor
+            | Self::UntrustedTime(_)
+            | Self::Store(_) => false,
         }
     }
 }
@@ -227,8 +232,18 @@ async fn claim_range(node: &Arc<Node>, partitions: PartitionRange) -> Vec<Takeov
 
     // If three operators fenced their owners at once, none would find three peers as sources. Each
     // marks its owner before it probes the others, so the last of three sees two marks and waits.
-    notify_holders(PeerRequest::SetLeaving { partitions, is_leaving: true }, REQUEST_TIMEOUT).await;
-    let (signed, sources) = match prepare_claim(node, partitions).await {
+    let request = PeerRequest::SetLeaving { partitions, is_leaving: true };
+    let marks = notify_holders(request, REQUEST_TIMEOUT).await;
+    let is_marked = |id| holders.iter().zip(&marks).any(|(it, mark)| it.id == id && mark.is_ok());
+    let lacks_mark = |partition| {
+        let holder = node.get_holder(&cluster, node.operator, partition).id;
+        succession::get_required_predecessor(node, partition) == Some(holder) && !is_marked(holder)
+    };
+    let preparation = match partitions.iter_partitions().any(lacks_mark) {
+        true => Err(TakeoverError::SilentPredecessor),
+        false => prepare_claim(node, partitions).await,
+    };
+    let (signed, sources) = match preparation {
         Ok(prepared) => prepared,
         Err(error) => {
             let request = PeerRequest::SetLeaving { partitions, is_leaving: false };

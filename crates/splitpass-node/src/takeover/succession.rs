@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use splitpass_protocol::cluster::NodeAddress;
+use splitpass_protocol::cluster::{Cluster, NodeAddress};
 use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::{StoreError, Table, WriteBatch};
@@ -104,6 +104,24 @@ impl Predecessors {
 /// Returns the epoch of the claim that the predecessor of `partition` could complete.
 pub(crate) fn get_claim_epoch(node: &Node, partition: Partition) -> Option<u32> {
     Some(node.takeover.predecessors.get_predecessor(node, partition)?.claim.claim.epoch)
+}
+
+/// Returns the node from which this one takes `partition` over. After a rebuild that is this one.
+pub(crate) fn get_previous_owner(node: &Node, cluster: &Cluster, partition: Partition) -> NodeId {
+    let predecessor = node.takeover.predecessors.get_predecessor(node, partition);
+    predecessor.map_or(node.get_holder(cluster, node.operator, partition).id, |it| it.address.id)
+}
+
+/// Returns the previous owner of `partition`, if the takeover must wait while that is unreachable.
+///
+/// Otherwise whoever can make a node slow, and then silent for a second, would make its operator forget
+/// the attempts that only it and two liars knew. An administrator's resharding has no placement.
+pub(super) fn get_required_predecessor(node: &Node, partition: Partition) -> Option<NodeId> {
+    let cluster = node.get_cluster();
+    let (entry, id) =
+        (cluster.get_operator(node.operator), get_previous_owner(node, &cluster, partition));
+    let is_lost = entry.get_placement()?.get_lost_node(partition) == Some(id);
+    (!is_lost && id != node.id && entry.get_node(id).is_some()).then_some(id)
 }
 
 /// Must precede the service of `partition`. It takes effect in memory even if it fails.

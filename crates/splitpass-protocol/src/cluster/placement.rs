@@ -169,9 +169,11 @@ impl ClusterDocument {
 
     /// The inverse of [`Self::list_unchained_updates`].
     pub(super) fn set_unchained_updates(&mut self, mut updates: Vec<SignedUpdate<OperatorUpdate>>) {
-        let is_placement =
-            |it: &SignedUpdate<OperatorUpdate>| it.update.predecessor.0.starts_with(PREDECESSOR_PREFIX);
-        self.placements = updates.split_off(updates.iter().position(is_placement).unwrap_or(updates.len()));
+        let is_placement = |it: &SignedUpdate<OperatorUpdate>| {
+            it.update.predecessor.0.starts_with(PREDECESSOR_PREFIX)
+        };
+        self.placements =
+            updates.split_off(updates.iter().position(is_placement).unwrap_or(updates.len()));
         self.forked_keys = updates;
     }
 }

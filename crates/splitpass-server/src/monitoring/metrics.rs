@@ -100,6 +100,10 @@ impl Metrics {
         self.packet_counters[class as usize][result as usize].inc();
     }
 
+    pub(crate) fn count_packets(&self, result: PacketResult) -> u64 {
+        self.packet_counters.iter().map(|counters| counters[result as usize].get()).sum()
+    }
+
     pub(crate) fn record_connection(&self, result: ConnectionResult) {
         self.connections.get_or_create(&[("result", result.into())]).inc();
     }

@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use splitpass_protocol::cluster::Cluster;
 use splitpass_protocol::OperatorIndex;
+use splitpass_protocol::cluster::Cluster;
 use splitpass_server::AdminRequest;
 use splitpass_setup::Proposal;
 

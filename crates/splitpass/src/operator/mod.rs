@@ -2,6 +2,7 @@
 
 mod apply;
 mod attempts;
+mod balance;
 mod data_loss;
 mod registrar;
 mod reshard;
@@ -53,6 +54,8 @@ enum OperatorCommand {
     },
     /// Spread the partitions evenly over the nodes, or remove or replace nodes
     Reshard(reshard::ReshardArguments),
+    /// Move partitions from slow and dead nodes to others with room, and back once they are healthy
+    Balance(balance::BalanceArguments),
     /// Rebuild partitions that three or more operators have lost, from whatever remains
     AcceptDataLoss {
         /// Consent. Without this option the consequences are only shown
@@ -124,6 +127,7 @@ pub async fn run(arguments: OperatorArguments) -> Result<()> {
             reshard::add_nodes(open_session().await?, addresses).await
         }
         OperatorCommand::Reshard(options) => reshard::reshard(open_session().await?, options).await,
+        OperatorCommand::Balance(options) => balance::balance(&arguments.dir, options).await,
         OperatorCommand::AcceptDataLoss { yes } => {
             data_loss::accept_data_loss(open_session().await?, yes).await
         }

@@ -215,8 +215,7 @@ impl AdminSession {
     ///
     /// Only the owners of partition 0 count, because a competing proposal wins if three of those hold it.
     pub(super) async fn propagate_proposal(&self, cluster: &Cluster) -> Result<()> {
-        let has_vote =
-            |(operator, node): Target<'_>| node.id == cluster.get_voter(operator).id;
+        let has_vote = |(operator, node): Target<'_>| node.id == cluster.get_voter(operator).id;
         self.propagate_update(cluster, has_vote).await
     }
 
@@ -373,7 +372,10 @@ pub(super) fn report_failures<T>(results: Vec<Result<T>>) -> usize {
     results.into_iter().filter_map(|result| result.inspect_err(report).ok()).count()
 }
 
-fn create_client(directory: &OperatorDirectory, cluster: &Cluster) -> Result<PeerClient> {
+pub(super) fn create_client(
+    directory: &OperatorDirectory,
+    cluster: &Cluster,
+) -> Result<PeerClient> {
     let path = directory.get_admin_identity_path();
     PeerClient::new(directory.get_operator(), &path, &path, cluster)
         .context("the administrator's certificate is unusable; run `operator renew-certificates`")

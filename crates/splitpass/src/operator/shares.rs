@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use splitpass_node::shares::{RESERVATION_LIFETIME, ShareCounts};
-use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::OperatorIndex;
+use splitpass_protocol::cluster::NodeAddress;
 use splitpass_server::{AdminError, AdminRequest, AdminResponse};
 use splitpass_setup::OperatorDirectory;
 

@@ -55,7 +55,10 @@ fn contradicting_placements_converge_without_a_fork() {
 fn a_new_shard_map_ends_the_placement() {
     let fixture = Fixture::new(3);
     let moved = move_partitions(&fixture, &fixture.genesis, 9);
-    let change = OperatorChange::SetShardMap(ShardMap::distribute(Settings::default().partition_count, &[NodeId(1)]));
+    let change = OperatorChange::SetShardMap(ShardMap::distribute(
+        Settings::default().partition_count,
+        &[NodeId(1)],
+    ));
     let resharded = moved.change_own_entry(&fixture.keys[0], change).unwrap();
     assert_eq!(resharded.get_operator(OPERATOR).get_placement(), None);
     assert!(resharded.merge(moved.get_document()).unwrap().is_none());

@@ -1,0 +1,19 @@
+//! Moving partitions off an operator's slow and dead nodes. `docs/internals/balancing.md` has the rules.
+//!
+//! Each node keeps its own history in a [`NodeReport`]. A [`Balancer`] fetches the reports, calls
+//! [`plan_moves`], has the peers confirm each move, and publishes a new placement. It stores nothing.
+
+mod balancer;
+mod monitor;
+mod plan;
+mod report;
+mod survey;
+#[cfg(test)]
+mod tests;
+
+pub use self::balancer::{Administrator, Balancer};
+pub(crate) use self::monitor::LoadMonitor;
+pub use self::monitor::{LoadHistory, LoadSample, SAMPLE_INTERVAL};
+pub use self::plan::{Move, Obstacle, Plan, Policy, Reason, plan_moves};
+pub use self::report::{DiskUsage, NodeReport};
+pub use self::survey::MoveSurvey;

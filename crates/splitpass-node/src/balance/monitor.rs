@@ -1,0 +1,137 @@
+//! For how long a node has lagged, been healthy and been connected.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// How often the driver calls [`crate::Node::record_load`].
+pub const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// A longer time without a sample is a pause, and without a lagging one ends the lag.
+const MAX_GAP: Duration = Duration::from_secs(5);
+/// A sample lags if its queueing delay or its fraction of dropped packets exceeds these.
+const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(25);
+const MAX_DROPPED_FRACTION: f32 = 0.01;
+/// Each sample contributes this share to the averages.
+const AVERAGE_WEIGHT: f32 = 0.3;
+
+/// What a node's driver has measured since the last sample.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LoadSample {
+    /// Clients' packets that were answered.
+    pub served_count: u64,
+    /// Those that were shed, expired, or dropped by the kernel.
+    pub dropped_count: u64,
+    /// The mean time for which a served packet waited for a worker.
+    pub queueing_delay: Duration,
+    /// The fraction of the wall time in which the workers had work, whether or not they had a core.
+    pub utilization: f32,
+}
+
+/// A summary of the samples. All durations end at the last one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct LoadHistory {
+    /// For how long samples have lagged, with gaps of at most 5 s. It is 0 after a longer gap.
+    pub lag_s: u32,
+    /// The time since the last lagging sample, the node's start or a pause.
+    pub health_s: u32,
+    /// The time since the node started, was paused, or reached fewer than two other operators.
+    pub connection_s: u32,
+    /// The time since it began or ceased to serve a partition.
+    pub stability_s: u32,
+    /// The average of [`LoadSample::utilization`].
+    pub utilization: f32,
+    /// The average fraction of the packets that were dropped.
+    pub dropped_fraction: f32,
+}
+
+/// The times are on the monotonic clock.
+#[derive(Default)]
+pub(crate) struct LoadMonitor {
+    history: LoadHistory,
+    sample_time: Option<Duration>,
+    /// The first and the last lagging sample of the current lag.
+    lag_times: Option<(Duration, Duration)>,
+    health_start: Duration,
+    connection_start: Duration,
+    stability_start: Duration,
+    served_partition_count: usize,
+}
+
+impl LoadMonitor {
+    pub(super) fn add_sample(
+        &mut self,
+        sample: LoadSample,
+        (served_partition_count, is_connected): (usize, bool),
+        now: Duration,
+    ) {
+        if self.sample_time.replace(now).is_none_or(|time| now > time + MAX_GAP) {
+            (self.health_start, self.connection_start, self.stability_start) = (now, now, now);
+        }
+        if !is_connected {
+            self.connection_start = now;
+        }
+        if std::mem::replace(&mut self.served_partition_count, served_partition_count)
+            != served_partition_count
+        {
+            self.stability_start = now;
+        }
+        let packet_count = sample.served_count + sample.dropped_count;
+        let dropped_fraction = sample.dropped_count as f32 / packet_count.max(1) as f32;
+        self.lag_times = self.lag_times.filter(|(_, last)| now <= *last + MAX_GAP);
+        if dropped_fraction > MAX_DROPPED_FRACTION || sample.queueing_delay > MAX_QUEUEING_DELAY {
+            self.lag_times = Some((self.lag_times.map_or(now, |(first, _)| first), now));
+            self.health_start = now;
+        }
+        let count_seconds = |duration: Duration| duration.as_secs() as u32;
+        let update_average =
+            |average: f32, value: f32| average + AVERAGE_WEIGHT * (value - average);
+        self.history = LoadHistory {
+            lag_s: self.lag_times.map_or(0, |(first, last)| count_seconds(last - first)),
+            health_s: count_seconds(now - self.health_start),
+            connection_s: count_seconds(now - self.connection_start),
+            stability_s: count_seconds(now - self.stability_start),
+            utilization: update_average(self.history.utilization, sample.utilization),
+            dropped_fraction: update_average(self.history.dropped_fraction, dropped_fraction),
+        };
+    }
+
+    /// After a pause, the history is empty until the next sample.
+    pub(super) fn get_history(&self, now: Duration) -> LoadHistory {
+        let is_current = self.sample_time.is_some_and(|time| now <= time + MAX_GAP);
+        if is_current { self.history } else { LoadHistory::default() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Adds a sample at each of `seconds`, of which those in `lagging_seconds` shed a tenth.
+    fn record_samples(
+        seconds: impl Iterator<Item = u64>,
+        is_lagging: impl Fn(u64) -> bool,
+    ) -> LoadHistory {
+        let (mut monitor, mut now) = (LoadMonitor::default(), Duration::ZERO);
+        for second in seconds {
+            let dropped_count = if is_lagging(second) { 100 } else { 0 };
+            now = Duration::from_secs(second);
+            let sample = LoadSample { served_count: 900, dropped_count, ..LoadSample::default() };
+            monitor.add_sample(sample, (1, true), now);
+        }
+        monitor.get_history(now)
+    }
+
+    #[test]
+    fn shedding_in_pulses_is_one_lag_and_a_longer_gap_ends_it() {
+        assert_eq!(record_samples(0..=40, |second| second % 4 == 0).lag_s, 40);
+        assert_eq!(record_samples(0..=40, |second| second % 8 == 0).lag_s, 0);
+        let history = record_samples(0..=50, |second| second <= 40);
+        assert_eq!((history.lag_s, history.health_s, history.connection_s), (0, 10, 50));
+    }
+
+    #[test]
+    fn a_pause_counts_neither_as_lag_nor_as_health() {
+        let history = record_samples((0..10).chain(400..403), |second| [9, 400].contains(&second));
+        assert_eq!((history.lag_s, history.health_s, history.connection_s), (0, 2, 2));
+    }
+}

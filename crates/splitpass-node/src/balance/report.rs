@@ -1,0 +1,83 @@
+//! What a node tells its operator's balancer.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use splitpass_protocol::cluster::{EntryVersion, ShardRange};
+use splitpass_protocol::{NodeId, THRESHOLD, Timestamp};
+
+use super::{LoadHistory, LoadSample};
+use crate::Node;
+use crate::ownership::PartitionRange;
+use crate::ownership::partitions::iter_partitions;
+use crate::takeover::succession;
+
+/// One node's partitions, load and disk.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct NodeReport {
+    /// The node's number. Its certificate names only its operator.
+    pub node: NodeId,
+    /// The node's time.
+    pub time: Timestamp,
+    /// Of its operator's entry in its `cluster.json`.
+    pub version: EntryVersion,
+    /// Whether it serves all its partitions with all their shares, and can store more.
+    pub is_ready: bool,
+    /// The partitions for which it answers, even if they are assigned to another node.
+    pub served_ranges: Vec<PartitionRange>,
+    /// The partitions that it has yet to take over from another node, and that node.
+    pub awaited_ranges: Vec<ShardRange>,
+    /// The nodes in `awaited_ranges` that did not answer its last heartbeat.
+    pub unreachable_nodes: Vec<NodeId>,
+    /// Its load.
+    pub load: LoadHistory,
+    /// Its disk.
+    pub disk: DiskUsage,
+}
+
+/// The volume of a node's data directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DiskUsage {
+    /// The size of the node's database.
+    pub database_bytes: u64,
+    /// The free space of the volume.
+    pub available_bytes: u64,
+}
+
+impl Node {
+    /// Adds the load of the last [`super::SAMPLE_INTERVAL`] to the node's history.
+    pub fn record_load(&self, sample: LoadSample) {
+        let statistics = self.get_recovery_statistics();
+        let is_reachable = |peer: &splitpass_protocol::OperatorIndex| {
+            statistics.liveness[peer.to_offset()].reachable_node_count > 0
+        };
+        let is_connected = self.operator.iter_peers().filter(is_reachable).count() + 1 >= THRESHOLD;
+        let state = (self.list_served_partitions().len(), is_connected);
+        self.load_monitor.lock().add_sample(sample, state, self.environment.get_monotonic_time());
+    }
+
+    /// Returns the report for a balancer.
+    pub fn build_report(&self, disk: DiskUsage) -> NodeReport {
+        let cluster = self.get_cluster();
+        let served = self.list_served_partitions().into_iter().map(|partition| (partition, ()));
+        let awaited = iter_partitions(&cluster)
+            .filter(|it| self.is_assigned(&cluster, *it) && !self.is_serving(*it))
+            .map(|it| (it, succession::get_previous_owner(self, &cluster, it)))
+            .filter(|(_, previous_owner)| *previous_owner != self.id);
+        let awaited_ranges: Vec<_> = (PartitionRange::coalesce(awaited).into_iter())
+            .map(|(PartitionRange { first, last }, node)| ShardRange { first, last, node })
+            .collect();
+        let awaited_nodes = awaited_ranges.iter().map(|range| range.node);
+        NodeReport {
+            node: self.id,
+            time: self.get_time(),
+            version: cluster.get_operator(self.operator).get_version(),
+            is_ready: self.can_join_quorum() && !self.is_awaiting_shares(),
+            served_ranges: PartitionRange::coalesce(served).into_iter().map(|it| it.0).collect(),
+            unreachable_nodes: awaited_nodes
+                .filter(|id| !self.is_reachable(self.operator, *id))
+                .collect(),
+            awaited_ranges,
+            load: self.load_monitor.lock().get_history(self.environment.get_monotonic_time()),
+            disk,
+        }
+    }
+}

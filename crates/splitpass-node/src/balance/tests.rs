@@ -1,0 +1,225 @@
+use std::collections::BTreeSet;
+
+use rand::SeedableRng as _;
+use rand::rngs::StdRng;
+use splitpass_protocol::cluster::{
+    Cluster, GeneratedCluster, Settings, ShardRange, generate_cluster,
+};
+use splitpass_protocol::{NodeId, OperatorIndex, Partition, Timestamp};
+
+use super::*;
+use crate::ownership::PartitionRange;
+
+const OPERATOR: OperatorIndex = OperatorIndex::ALL[0];
+const HEALTHY_LOAD: LoadHistory = LoadHistory {
+    lag_s: 0,
+    health_s: 400,
+    connection_s: 400,
+    stability_s: 400,
+    utilization: 0.4,
+    dropped_fraction: 0.0,
+};
+const SLOW_LOAD: LoadHistory =
+    LoadHistory { lag_s: 30, health_s: 0, utilization: 1.0, dropped_fraction: 0.6, ..HEALTHY_LOAD };
+
+/// One operator with 100 partitions on each node.
+struct Fixture {
+    setup: GeneratedCluster,
+    cluster: Cluster,
+    reports: Vec<NodeReport>,
+    time_s: u64,
+}
+
+impl Fixture {
+    fn new(node_count: u16) -> Self {
+        let settings = Settings { partition_count: 100 * node_count, ..Settings::default() };
+        let setup =
+            generate_cluster(settings, [node_count; _], &mut StdRng::seed_from_u64(1)).unwrap();
+        let cluster = (*setup.cluster).clone();
+        let mut fixture = Self { setup, cluster, reports: Vec::new(), time_s: 1_000_000 };
+        fixture.complete_moves();
+        fixture
+    }
+
+    /// Makes every node healthy, and the server of its partitions.
+    fn complete_moves(&mut self) {
+        let entry = self.cluster.get_operator(OPERATOR);
+        let build_report = |node: NodeId| {
+            let partitions = self.cluster.list_partitions(OPERATOR, node);
+            NodeReport {
+                node,
+                time: Timestamp(self.time_s * 1000),
+                version: entry.get_version(),
+                is_ready: true,
+                load: LoadHistory { utilization: 0.004 * partitions.len() as f32, ..HEALTHY_LOAD },
+                served_ranges: partitions.into_iter().map(PartitionRange::from_partition).collect(),
+                awaited_ranges: Vec::new(),
+                unreachable_nodes: Vec::new(),
+                disk: DiskUsage { database_bytes: 10 << 30, available_bytes: 100 << 30 },
+            }
+        };
+        self.reports = entry.iter_nodes().map(|it| build_report(it.id)).collect();
+    }
+
+    fn get_report(&mut self, node: u16) -> &mut NodeReport {
+        self.reports.iter_mut().find(|report| report.node.0 == node).unwrap()
+    }
+
+    fn plan_moves(&mut self, dead_nodes: &[u16]) -> Plan {
+        let dead_nodes: BTreeSet<_> = dead_nodes.iter().copied().map(NodeId).collect();
+        self.reports.retain(|report| !dead_nodes.contains(&report.node));
+        plan_moves(&self.cluster, OPERATOR, &self.reports, &dead_nodes, &Policy::default())
+    }
+
+    /// The nodes get the placement, and have yet to act on it.
+    fn publish_plan(&mut self, plan: &Plan) {
+        let placement = plan.build_placement(&self.cluster, OPERATOR).unwrap();
+        self.cluster = self.cluster.set_placement(&self.setup.keys[0], &placement).unwrap();
+        let version = self.cluster.get_operator(OPERATOR).get_version();
+        self.reports.iter_mut().for_each(|report| report.version = version);
+    }
+
+    fn run_round(&mut self, dead_nodes: &[u16]) -> Vec<usize> {
+        let plan = self.plan_moves(dead_nodes);
+        self.publish_plan(&plan);
+        self.complete_moves();
+        self.reports.iter().map(|report| report.served_ranges.len()).collect()
+    }
+}
+
+#[test]
+fn a_slow_node_gives_up_half_in_each_step_and_keeps_one_partition() {
+    let mut fixture = Fixture::new(6);
+    fixture.get_report(1).load = LoadHistory { lag_s: 29, ..SLOW_LOAD };
+    assert!(fixture.plan_moves(&[]).moves.is_empty());
+    fixture.get_report(1).load = SLOW_LOAD;
+    assert_eq!(fixture.run_round(&[]), [50, 110, 110, 110, 110, 110]);
+    for expected_count in [25, 12, 6, 3, 1] {
+        fixture.get_report(1).load = SLOW_LOAD;
+        assert_eq!(fixture.run_round(&[])[0], expected_count);
+    }
+    fixture.get_report(1).load = SLOW_LOAD;
+    assert_eq!(fixture.plan_moves(&[]).moves, []);
+}
+
+#[test]
+fn a_lag_that_has_ended_with_the_last_move_causes_no_other() {
+    let mut fixture = Fixture::new(3);
+    fixture.get_report(1).load = LoadHistory { health_s: 4, stability_s: 5, ..SLOW_LOAD };
+    assert_eq!(fixture.plan_moves(&[]).moves, []);
+}
+
+#[test]
+fn no_move_starts_while_no_sibling_has_room() {
+    let edits: [fn(&mut NodeReport); 7] = [
+        |report| report.load.utilization = 0.85,
+        |report| report.load = LoadHistory { lag_s: 3, health_s: 2, ..HEALTHY_LOAD },
+        |report| report.load.stability_s = 1,
+        |report| report.load = LoadHistory::default(),
+        |report| report.is_ready = false,
+        |report| report.disk.available_bytes = 3 << 30,
+        |report| report.served_ranges.truncate(99),
+    ];
+    for (index, edit) in edits.into_iter().enumerate() {
+        for dead_nodes in [&[][..], &[1]] {
+            let mut fixture = Fixture::new(3);
+            fixture.get_report(1).load = SLOW_LOAD;
+            fixture.reports[1..].iter_mut().for_each(edit);
+            let plan = fixture.plan_moves(dead_nodes);
+            assert_eq!(
+                (plan.moves.len(), plan.obstacles[&NodeId(1)]),
+                (0, Obstacle::NoRoom),
+                "{index}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_destination_takes_only_what_its_cpu_and_disk_hold() {
+    let mut fixture = Fixture::new(3);
+    fixture.get_report(2).load.utilization = 0.8;
+    // 1 GiB and a quarter of the database stay free, and a partition of 0.1 GiB counts 2.25 times.
+    fixture.get_report(3).disk.available_bytes = 6 << 30;
+    assert_eq!(fixture.run_round(&[1]), [83, 106, 111]);
+}
+
+#[test]
+fn partitions_return_after_ten_healthy_minutes_unless_the_node_is_still_slow() {
+    let mut fixture = Fixture::new(3);
+    fixture.get_report(1).load = SLOW_LOAD;
+    assert_eq!(fixture.run_round(&[]), [50, 125, 125]);
+    assert_eq!(fixture.plan_moves(&[]).moves, []);
+    fixture.get_report(1).load = LoadHistory { health_s: 600, utilization: 0.7, ..HEALTHY_LOAD };
+    assert_eq!(fixture.plan_moves(&[]).moves, []);
+    fixture.complete_moves();
+    for expected_count in [75, 100] {
+        fixture.get_report(1).load.health_s = 600;
+        assert_eq!(fixture.run_round(&[])[0], expected_count);
+    }
+    let placement = fixture.cluster.get_operator(OPERATOR).get_placement().unwrap();
+    assert_eq!(placement.moved_ranges, []);
+}
+
+#[test]
+fn a_partition_is_taken_from_a_dead_node_once_per_guess_window() {
+    let mut fixture = Fixture::new(5);
+    assert_eq!(fixture.run_round(&[1]), [0, 125, 125, 125, 125]);
+    fixture.time_s += 3600;
+    assert_eq!(fixture.run_round(&[1, 2])[1], 25);
+    let plan = fixture.plan_moves(&[1, 2]);
+    assert_eq!((plan.moves.len(), plan.obstacles[&NodeId(2)]), (0, Obstacle::RecentLoss));
+    fixture.complete_moves();
+    fixture.get_report(1).load.health_s = 600;
+    assert_eq!(fixture.plan_moves(&[]).moves, []);
+    fixture.time_s += 3600 + 90 + 61;
+    fixture.complete_moves();
+    assert_eq!(fixture.run_round(&[1, 2])[1], 0);
+}
+
+#[test]
+fn the_guess_window_begins_only_when_the_takeover_has_ended() {
+    let mut fixture = Fixture::new(2);
+    let plan = fixture.plan_moves(&[1]);
+    fixture.publish_plan(&plan);
+    let report = fixture.get_report(2);
+    report.awaited_ranges =
+        vec![ShardRange { first: Partition(0), last: Partition(99), node: NodeId(1) }];
+    report.time.0 += 7_200_000;
+    let placement = fixture.plan_moves(&[1]).build_placement(&fixture.cluster, OPERATOR).unwrap();
+    assert_eq!((placement.loss_time_s, placement.lost_ranges.len()), (1_007_200, 1));
+}
+
+#[test]
+fn nodes_that_have_just_started_or_resumed_replace_no_dead_one() {
+    let mut fixture = Fixture::new(3);
+    fixture.reports.iter_mut().for_each(|report| report.load.connection_s = 299);
+    assert_eq!(fixture.plan_moves(&[1]).moves, []);
+}
+
+#[test]
+fn a_move_to_a_node_that_is_silent_or_cannot_forward_is_cancelled() {
+    let edits: [fn(&mut Fixture); 2] = [
+        |fixture| fixture.reports.truncate(1),
+        |fixture| fixture.get_report(2).unreachable_nodes.push(NodeId(1)),
+    ];
+    for edit in edits {
+        let mut fixture = Fixture::new(2);
+        fixture.get_report(1).load = SLOW_LOAD;
+        let plan = fixture.plan_moves(&[]);
+        fixture.publish_plan(&plan);
+        assert_eq!(fixture.plan_moves(&[]).moves, []);
+        edit(&mut fixture);
+        assert_eq!(fixture.run_round(&[]), [100, 100]);
+    }
+}
+
+#[test]
+fn nothing_moves_during_an_administrators_resharding() {
+    let mut fixture = Fixture::new(4);
+    fixture.get_report(1).load = SLOW_LOAD;
+    let range = ShardRange { first: Partition(200), last: Partition(200), node: NodeId(3) };
+    fixture.get_report(2).awaited_ranges.push(range);
+    let plan = fixture.plan_moves(&[]);
+    assert_eq!((plan.moves.len(), plan.obstacles[&NodeId(1)]), (0, Obstacle::Resharding));
+}
