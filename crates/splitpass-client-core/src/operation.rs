@@ -177,16 +177,16 @@ impl Operation {
         let clock_offset = to_milliseconds(reply.time).saturating_sub(self.get_monotonic_ms());
         let report = &mut self.reports[operator.to_offset()];
         report.clock_offset = Some(clock_offset);
-        report.cluster_digest = Some(reply.cluster_digest);
-        report.cluster_revision = Some(reply.cluster_revision);
+        report.cluster_digest = Some(reply.get_cluster_digest());
+        report.cluster_revision = Some(reply.get_cluster_revision());
         report.accepted_epochs = Some(reply.accepted_epochs);
         let shared = &self.client.shared;
-        shared.record_digest(operator, reply.cluster_digest);
+        shared.record_digest(operator, reply.get_cluster_digest());
         match &reply.result {
             Err(Refusal::StaleEpochs(recorded)) => self.record_epochs(operator, *recorded),
             Err(Refusal::ClockSkew) => self.is_clock_refused = true,
             Ok(Response::Cluster(document)) => {
-                shared.record_document(operator, reply.cluster_digest, document);
+                shared.record_document(operator, reply.get_cluster_digest(), document);
             }
             _ => {}
         }

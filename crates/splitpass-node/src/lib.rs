@@ -155,15 +155,8 @@ impl Node {
 
     /// Adds this node's time and the identity of its `cluster.json` to `result`.
     pub fn build_reply(&self, result: Result<Response, Refusal>) -> Reply {
-        let (time, cluster) = (self.get_time(), self.cluster.read());
-        Reply {
-            time,
-            cluster_revision: cluster.get_revision(),
-            placement_tag: cluster.get_placement_tag(),
-            cluster_digest: *cluster.get_digest(),
-            accepted_epochs: cluster.get_accepted_epochs(),
-            result,
-        }
+        let time = self.get_time();
+        self.cluster.read().build_reply(time, result)
     }
 
     /// Returns the newest `cluster.json` that the node has accepted.

@@ -10,9 +10,7 @@ use splitpass_crypto::{
 };
 
 use crate::account::{WriteIntent, WriteValue};
-use crate::cluster::{
-    AcceptedEpochs, ClusterDocument, UpdatesPage, UpdatesRequest, toggle_placement_tag,
-};
+use crate::cluster::{AcceptedEpochs, ClusterDocument, UpdatesPage, UpdatesRequest};
 use crate::encoding::{DecodeError, decode, encode, read_extension, write_extension};
 use crate::statement::{Authorization, Certified, OperatorSignature, SessionClaims, Statement};
 use crate::ticket::{TicketError, TicketProof};
@@ -215,46 +213,19 @@ pub struct WriteRequest {
 }
 
 /// A node's reply to a [`Request`].
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Reply {
     /// The operator's time.
     pub time: Timestamp,
-    /// The revision of the operator's `cluster.json`.
+    /// The revision of the operator's `cluster.json`. The upper 32 bits are a hash of its placements.
     pub cluster_revision: u64,
-    /// Its [`Cluster::get_placement_tag`](crate::cluster::Cluster::get_placement_tag).
-    pub placement_tag: u32,
-    /// Its digest. Clients compare this, because one operator can raise a client's revision at will.
+    /// The digest of its chains. Clients compare [`Self::get_cluster_digest`], because one operator can
+    /// raise a client's revision at will.
     pub cluster_digest: Digest,
     /// The signing keys that it accepts.
     pub accepted_epochs: AcceptedEpochs,
     /// The outcome.
     pub result: Result<Response, Refusal>,
-}
-
-/// Clients of release 0.4.1 ignore the upper half of the revision, and must see the digest of the
-/// chains alone. They would otherwise download `cluster.json` from three operators in every process.
-impl BorshSerialize for Reply {
-    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { time, placement_tag, accepted_epochs, result, .. } = self;
-        let digest = toggle_placement_tag(self.cluster_digest, *placement_tag);
-        let identity = (self.cluster_revision as u32, placement_tag, digest);
-        borsh::to_writer(writer, &(time, identity, accepted_epochs, result))
-    }
-}
-
-impl BorshDeserialize for Reply {
-    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let (time, revision, placement_tag, digest, accepted_epochs): (_, u32, _, _, _) =
-            BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self {
-            time,
-            cluster_revision: revision.into(),
-            placement_tag,
-            cluster_digest: toggle_placement_tag(digest, placement_tag),
-            accepted_epochs,
-            result: Result::deserialize_reader(reader)?,
-        })
-    }
 }
 
 /// A successful outcome.

@@ -81,7 +81,8 @@ async fn merge_report(
     let mut nodes = route.get_operator(operator).iter_nodes();
     let target = nodes.nth(round % nodes.len()).map(|address| address.id);
     let client = create_client(Arc::clone(&route), ClientConfig::default());
-    let digest = client.send_request(operator, target, &Request::GetStatus).await?.cluster_digest;
+    let digest =
+        client.send_request(operator, target, &Request::GetStatus).await?.get_cluster_digest();
     let known_report = known_reports[operator.to_offset()].as_ref().filter(|_| !is_unblocked);
     if digest == *cluster.get_digest() || known_report.is_some_and(|it| digest == *it.get_digest())
     {

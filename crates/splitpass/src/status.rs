@@ -121,14 +121,14 @@ async fn query_status(cluster: &Cluster) -> (ClusterStatus, u64) {
         query_nodes(cluster, &targets, &Request::GetStatus),
         query_nodes(cluster, &targets, &Request::GetShareStatus)
     );
-    let newest_revision = replies.iter().flatten().map(|reply| reply.cluster_revision).max();
+    let newest_revision = replies.iter().flatten().map(|reply| reply.get_cluster_revision()).max();
     let outdated_digests = list_outdated_digests(cluster, &targets, &replies).await;
     let mut replies = std::iter::zip(replies, share_replies);
     let operators = Vec::from(OperatorIndex::ALL.map(|index| {
         let entry = cluster.get_operator(index);
         let describe = |(node, replies): (_, (Result<Reply>, _))| {
             let defect = replies.0.as_ref().ok().and_then(|reply| {
-                let is_outdated = outdated_digests.contains(&reply.cluster_digest);
+                let is_outdated = outdated_digests.contains(&reply.get_cluster_digest());
                 (entry.is_forked().then(|| ClusterError::ForkedOperator(index).to_string()))
                     .or(is_outdated.then(|| "lacks the current settings or operators".to_owned()))
             });
@@ -152,9 +152,10 @@ async fn list_outdated_digests(
 ) -> Vec<Digest> {
     let (mut digests, mut holders) = (vec![*cluster.get_digest()], Vec::new());
     for (target, reply) in targets.iter().zip(replies) {
-        if let Some(reply) = reply.as_ref().ok().filter(|it| !digests.contains(&it.cluster_digest))
+        if let Some(reply) =
+            reply.as_ref().ok().filter(|it| !digests.contains(&it.get_cluster_digest()))
         {
-            digests.push(reply.cluster_digest);
+            digests.push(reply.get_cluster_digest());
             holders.push(*target);
         }
     }

@@ -271,7 +271,7 @@ impl Driver {
         let Some(index) = self.find_probe(id) else { return };
         let (operator, _) = self.downloads.entries[index].target;
         let is_new =
-            |it: Reply| !operation.client.shared.has_document(operator, &it.cluster_digest);
+            |it: Reply| !operation.client.shared.has_document(operator, &it.get_cluster_digest());
         if decode(reply).is_ok_and(is_new) {
             return self.replace_probe(operation, id);
         }

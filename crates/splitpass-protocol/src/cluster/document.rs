@@ -1,5 +1,6 @@
 //! The stored and transmitted form of `cluster.json`.
 
+use std::fmt;
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -18,7 +19,7 @@ use crate::{ClusterId, NodeId, OPERATOR_COUNT, OperatorIndex, implement_signable
 pub(super) const FORMAT_VERSION: u32 = 1;
 
 /// The unverified contents of `cluster.json`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "JsonDocument", into = "JsonDocument")]
 pub struct ClusterDocument {
     /// [`Self::FORMAT_VERSION`], or 1 in a verified document that version 1 can hold.
@@ -170,6 +171,19 @@ impl ClusterDocument {
     /// Returns the text of `cluster.json`.
     pub fn to_json(&self) -> String {
         serde_json::to_string_pretty(self).expect("all map keys are strings") + "\n"
+    }
+}
+
+/// Shows the members of the encodings.
+impl fmt::Debug for ClusterDocument {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        (formatter.debug_struct("ClusterDocument"))
+            .field("format_version", &self.format_version)
+            .field("genesis", &self.genesis)
+            .field("operator_updates", &self.operator_updates)
+            .field("settings_updates", &self.settings_updates)
+            .field("forked_keys", &self.list_unchained_updates())
+            .finish()
     }
 }
 

@@ -38,7 +38,6 @@ pub use self::key_file::{
     parse_application_key, parse_migration_key, parse_registrar_key, parse_relay_key,
 };
 pub use self::keys::{EnumerationContribution, EpochKeys, OperatorKeys, combine_contributions};
-pub(crate) use self::placement::toggle_placement_tag;
 pub use self::placement::{EntryVersion, MAX_PLACEMENT_RANGE_COUNT, Placement};
 pub use self::registrars::{Permission, RegistrarLimits, TicketSettings};
 pub use self::settings::{Settings, SignUp};
@@ -53,6 +52,7 @@ use crate::{AccountId, ClusterId, NodeId, OPERATOR_COUNT, OperatorIndex, Partiti
 pub struct Cluster {
     id: ClusterId,
     digest: Digest,
+    /// A hash of the placements, which is 0 only without any.
     placement_tag: u32,
     revision: u64,
     document: ClusterDocument,

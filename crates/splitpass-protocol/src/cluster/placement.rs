@@ -14,7 +14,8 @@ use super::{
     OperatorUpdate, ShardMap, ShardRange, SignedUpdate,
 };
 use crate::encoding::hash_with_domain;
-use crate::{NodeId, OperatorIndex, Partition};
+use crate::message::{Refusal, Reply, Response};
+use crate::{NodeId, OperatorIndex, Partition, Timestamp};
 
 /// The most ranges in both lists of a placement together. Five such placements fit the pages of an update.
 pub const MAX_PLACEMENT_RANGE_COUNT: usize = 480;
@@ -92,9 +93,18 @@ impl Cluster {
         first.0[TAG_BYTES..] == second.0[TAG_BYTES..]
     }
 
-    /// Returns the hash of the placements, which is 0 only without any.
-    pub fn get_placement_tag(&self) -> u32 {
-        self.placement_tag
+    /// Adds `time` and the identity of this cluster to `result`.
+    ///
+    /// Clients of release 0.4.1 ignore the revision, and must see the digest of the chains alone. They
+    /// would otherwise download `cluster.json` from three operators in every process.
+    pub fn build_reply(&self, time: Timestamp, result: Result<Response, Refusal>) -> Reply {
+        Reply {
+            time,
+            cluster_revision: self.revision | u64::from(self.placement_tag) << u32::BITS,
+            cluster_digest: toggle_placement_tag(self.digest, self.placement_tag),
+            accepted_epochs: self.get_accepted_epochs(),
+            result,
+        }
     }
 
     /// Returns this cluster with `placement` for the operator that holds `keys`.
@@ -161,6 +171,18 @@ impl Cluster {
     }
 }
 
+impl Reply {
+    /// Returns [`Cluster::get_digest`] of the operator's `cluster.json`.
+    pub fn get_cluster_digest(&self) -> Digest {
+        toggle_placement_tag(self.cluster_digest, (self.cluster_revision >> u32::BITS) as u32)
+    }
+
+    /// Returns its [`Cluster::get_revision`].
+    pub fn get_cluster_revision(&self) -> u64 {
+        self.cluster_revision & u64::from(u32::MAX)
+    }
+}
+
 impl ClusterDocument {
     /// Returns the list that the encodings have in place of `forked_keys`.
     pub(super) fn list_unchained_updates(&self) -> Vec<SignedUpdate<OperatorUpdate>> {
@@ -205,7 +227,7 @@ pub(super) fn adopt_placements(
 }
 
 /// Converts between a cluster's digest and that of its chains alone, which release 0.4.1 computes.
-pub(crate) fn toggle_placement_tag(mut digest: Digest, tag: u32) -> Digest {
+fn toggle_placement_tag(mut digest: Digest, tag: u32) -> Digest {
     std::iter::zip(&mut digest.0, tag.to_le_bytes()).for_each(|(byte, mask)| *byte ^= mask);
     digest
 }

@@ -112,19 +112,16 @@ impl Driver {
         (operator, id): (OperatorIndex, RequestId),
         reply: &[u8],
     ) -> bool {
-        let (page, digest) = match decode(reply) {
-            Ok(Reply { result: Ok(Response::ClusterUpdates(page)), cluster_digest, .. }) => {
-                (page, cluster_digest)
-            }
-            Ok(Reply { result: Err(Refusal::Overloaded | Refusal::RateLimited(_)), .. }) => {
-                return false;
-            }
-            // Release 0.4.1 refuses the request as invalid.
-            _ => {
-                self.download_whole_document(operation, id);
-                return false;
-            }
-        };
+        let (digest, page) =
+            match decode(reply).map(|it: Reply| (it.get_cluster_digest(), it.result)) {
+                Ok((digest, Ok(Response::ClusterUpdates(page)))) => (digest, page),
+                Ok((_, Err(Refusal::Overloaded | Refusal::RateLimited(_)))) => return false,
+                // Release 0.4.1 refuses the request as invalid.
+                _ => {
+                    self.download_whole_document(operation, id);
+                    return false;
+                }
+            };
         let Some((index, document)) = self.add_page(operation, id, page) else { return false };
         self.downloads.entries[index].pages = None;
         operation.client.shared.record_document(operator, digest, &document);

@@ -1,7 +1,7 @@
 use super::*;
 use crate::Timestamp;
 use crate::encoding::{decode, encode};
-use crate::message::{Reply, Response};
+use crate::message::Response;
 
 const OPERATOR: OperatorIndex = OperatorIndex::ALL[0];
 
@@ -99,7 +99,7 @@ fn forged_and_malformed_placements_are_ignored() {
         let document =
             ClusterDocument { placements: vec![signed], ..fixture.genesis.get_document().clone() };
         let is_merged = fixture.genesis.merge(&document).unwrap().is_some();
-        assert_eq!(Cluster::verify(document).unwrap().get_placement_tag() != 0, is_merged);
+        assert_eq!(Cluster::verify(document).unwrap().placement_tag != 0, is_merged);
         is_merged
     };
     let list_ranges = |count| Vec::from_iter((0..count).map(|it| (it, it, 2)).chain([(0, 0, 0)]));
@@ -166,17 +166,11 @@ fn placements_survive_every_encoding_and_five_of_the_largest_fit_the_pages() {
 fn a_reply_names_the_chains_alone_to_a_client_that_knows_no_placements() {
     let fixture = Fixture::new(9);
     let cluster = move_partitions(&fixture, &fixture.genesis, 9);
-    let reply = Reply {
-        time: Timestamp(1),
-        cluster_revision: cluster.get_revision(),
-        placement_tag: cluster.get_placement_tag(),
-        cluster_digest: *cluster.get_digest(),
-        accepted_epochs: cluster.get_accepted_epochs(),
-        result: Ok(Response::Done),
-    };
-    type ReleasedReply = (Timestamp, u64, Digest, AcceptedEpochs, Result<Response, ()>);
-    let (_, _, digest, ..): ReleasedReply = decode(&encode(&reply)).unwrap();
-    assert_eq!(digest, *fixture.genesis.get_digest());
-    assert_ne!(digest, reply.cluster_digest);
-    assert_eq!(decode(&encode(&reply)), Ok(reply));
+    let reply = cluster.build_reply(Timestamp(1), Ok(Response::Done));
+    assert_eq!(reply.cluster_digest, *fixture.genesis.get_digest());
+    assert_ne!(reply.cluster_digest, *cluster.get_digest());
+    assert_eq!(
+        (&reply.get_cluster_digest(), reply.get_cluster_revision()),
+        (cluster.get_digest(), 0)
+    );
 }
