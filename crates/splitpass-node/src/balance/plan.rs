@@ -250,9 +250,9 @@ impl<'a> Planner<'a> {
             values.sort_by(f32::total_cmp);
             values.get(values.len().saturating_sub(1) / 2).copied().unwrap_or_default()
         };
+        let placement = entry.get_placement().unwrap_or_default();
         let is_pending = |range: &ShardRange| {
-            let get_lost_node = |it| entry.get_placement()?.get_lost_node(it);
-            range.iter_partitions().any(|it| get_lost_node(it) == Some(range.node))
+            range.iter_partitions().any(|it| placement.get_lost_node(it) == Some(range.node))
         };
         let plan = Plan {
             time_s: all_reports.iter().map(|it| (it.time.0 / 1000) as u32).min().unwrap_or(0),
@@ -278,15 +278,16 @@ impl<'a> Planner<'a> {
 
     /// Clients send their requests to the owner, so an owner that cannot forward them is an outage.
     fn cancel_moves(&mut self, all_reports: &[NodeReport]) {
+        if self.entry.get_placement().is_none() {
+            return;
+        }
         let mut cancelled: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for (&holder, partitions) in self.served.iter().filter(|it| self.reports.contains_key(it.0))
         {
             for &partition in partitions {
                 let owner = self.entry.get_shard_map().get_owner(partition);
                 let report = all_reports.iter().find(|report| report.node == owner);
-                if self.entry.get_placement().is_some()
-                    && report.is_none_or(|it| it.unreachable_nodes.contains(&holder))
-                {
+                if report.is_none_or(|it| it.unreachable_nodes.contains(&holder)) {
                     cancelled.entry((owner, holder)).or_default().push(partition);
                 }
             }
@@ -474,7 +475,7 @@ impl<'a> Planner<'a> {
 
 /// The lost ranges expire once the attempts that their takeovers may have forgotten have.
 fn get_unexpired_placement(cluster: &Cluster, entry: &Operator, plan: &Plan) -> Placement {
-    let mut placement = entry.get_placement().cloned().unwrap_or_default();
+    let mut placement = entry.get_placement().unwrap_or_default();
     let lifetime_s = cluster.get_settings().get_attempt_lifetime().as_secs();
     let expiry_s = u64::from(placement.loss_time_s) + u64::from(LOSS_RENEWAL_S) + lifetime_s;
     if !plan.has_pending_loss && u64::from(plan.time_s) > expiry_s {

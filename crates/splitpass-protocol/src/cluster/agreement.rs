@@ -3,12 +3,9 @@
 //! An update that chains proves who signed it, but not that anyone else has seen it. Of three
 //! operators that hold it one is honest, and passes it on to all others.
 
-use std::borrow::Cow;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::merge::{Vouching, count_common_updates, count_replacements, needs_quorum};
-use super::placement::adopt_placements;
 use super::{Cluster, ClusterDocument, ClusterError, SettingsUpdate, SignedUpdate};
 use crate::statement::OperatorSignature;
 use crate::subsets::select_by_rank;
@@ -87,15 +84,16 @@ impl Reports<'_> {
             let settings_count =
                 self.measure_held_prefix(source, holder_count, |it| &it.settings_updates);
             document.settings_updates.truncate(settings_count);
-            document.forked_keys.retain(|signed| {
-                let has_update = |report: &&&ClusterDocument| {
-                    report.iter_updates().any(|other| other.update == signed.update)
-                };
-                reports.iter().filter(has_update).count() >= holder_count
-            });
-            document.placements.retain(|signed| {
-                reports.iter().filter(|it| it.placements.contains(signed)).count() >= holder_count
-            });
+            for updates in [&mut document.forked_keys, &mut document.placements] {
+                updates.retain(|signed| {
+                    let has_update = |report: &&&ClusterDocument| {
+                        let mut updates = report.iter_updates();
+                        updates.any(|other| other.update == signed.update)
+                            || report.placements.contains(signed)
+                    };
+                    reports.iter().filter(has_update).count() >= holder_count
+                });
+            }
             Some(document)
         })
     }
@@ -169,11 +167,8 @@ impl Cluster {
             if document != current.document {
                 latest = Self::verify(document).ok().or(latest);
             }
-            let mut cluster = Cow::Borrowed(latest.as_ref().unwrap_or(self));
-            adopt_placements(&mut cluster, &confirmed.placements);
-            if let Cow::Owned(cluster) = cluster {
-                latest = Some(cluster);
-            }
+            let current = latest.as_ref().unwrap_or(self);
+            latest = current.merge_placements(&confirmed.placements).or(latest);
         }
         latest.filter(|cluster| cluster.digest != self.digest)
     }

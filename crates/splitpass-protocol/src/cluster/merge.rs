@@ -1,14 +1,12 @@
 //! Verification of the chains of updates, and the rule by which a pinned document advances.
 
-use std::borrow::Cow;
-
 use borsh::BorshSerialize;
 use splitpass_crypto::Digest;
 
 use super::entry::MAX_TLS_ROOT_BYTES;
 use super::error::ensure_valid;
 use super::fork::MAX_FORKED_KEY_COUNT;
-use super::placement::{MAX_PLACEMENT_RANGE_COUNT, adopt_placements};
+use super::placement::MAX_PLACEMENT_RANGE_COUNT;
 use super::{
     Cluster, ClusterDocument, ClusterError, KeyPolicy, Operator, OperatorChange, OperatorKeys,
     OperatorUpdate, Settings, SettingsUpdate, SignedUpdate,
@@ -92,9 +90,8 @@ impl Cluster {
         document.format_version = document.compute_format_version();
         let placements = std::mem::take(&mut document.placements);
         cluster.document = document;
-        let mut cluster = Cow::Owned(cluster);
-        adopt_placements(&mut cluster, &placements);
-        Ok(cluster.into_owned())
+        cluster.adopt_placements(&placements);
+        Ok(cluster)
     }
 
     /// Returns this cluster with the updates that only `document` has, or `None` if it has none.
@@ -175,11 +172,9 @@ impl Cluster {
             }
         }
         let cluster = cluster.filter(|cluster| cluster.digest != self.digest);
-        let mut cluster = cluster.map_or(Cow::Borrowed(self), Cow::Owned);
-        adopt_placements(&mut cluster, &document.placements);
-        match cluster {
-            Cow::Borrowed(_) => result.and(refusal),
-            Cow::Owned(cluster) => Ok(Some(cluster)),
+        match cluster.as_ref().unwrap_or(self).merge_placements(&document.placements).or(cluster) {
+            None => result.and(refusal),
+            cluster => Ok(cluster),
         }
     }
 
@@ -212,9 +207,9 @@ impl Cluster {
         match old.get_placement() {
             Some(placement)
                 if old.get_shard_map_version() == new.get_shard_map_version()
-                    && old.get_placement_epoch() != Some(new.get_key_epoch()) =>
+                    && new.get_placement_number().is_none() =>
             {
-                cluster.set_placement(keys, placement)
+                cluster.set_placement(keys, &placement)
             }
             _ => Ok(cluster),
         }

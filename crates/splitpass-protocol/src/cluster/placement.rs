@@ -3,19 +3,18 @@
 //! A placement is no link of a chain: a newer one replaces it. So moves use no space in the document,
 //! and two placements that contradict each other are no fork.
 
-use std::borrow::Cow;
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_crypto::Digest;
 
-use super::error::ensure_valid;
 use super::{
     Cluster, ClusterDocument, ClusterError, KeyPolicy, Operator, OperatorChange, OperatorKeys,
     OperatorUpdate, ShardMap, ShardRange, SignedUpdate,
 };
 use crate::encoding::hash_with_domain;
 use crate::message::{Refusal, Reply, Response};
-use crate::{NodeId, OperatorIndex, Partition, Timestamp};
+use crate::{NodeId, OPERATOR_COUNT, Partition, Timestamp};
 
 /// The most ranges in both lists of a placement together. Five such placements fit the pages of an update.
 pub const MAX_PLACEMENT_RANGE_COUNT: usize = 480;
@@ -40,24 +39,19 @@ pub struct Placement {
 
 /// Orders the states of an operator's entry: by the chain, and then by the placement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct EntryVersion {
-    revision: u64,
-    placement: Option<PlacementVersion>,
-}
+pub struct EntryVersion(u64, PlacementVersion);
 
-/// The key epoch comes first, so that no sequence number under a stolen key outlasts a rotation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-struct PlacementVersion {
-    key_epoch: u32,
-    sequence_number: u64,
-    digest: [u8; 32],
-}
+/// The big-endian key epoch, the rest of the `predecessor` and half of the signature. It is all zeros
+/// without a placement. The epoch comes first, so that no sequence number under a stolen key outlasts
+/// a rotation.
+type PlacementVersion = [u8; 52];
 
 /// A placement that has been verified for an operator's current shard map.
 #[derive(Clone, Debug)]
 pub(super) struct AdoptedPlacement {
-    placement: Placement,
     version: PlacementVersion,
+    /// The moved ranges, [`SEPARATOR`] and the lost ranges.
+    ranges: Vec<ShardRange>,
     /// The base shard map with the moved ranges.
     pub(super) shard_map: ShardMap,
 }
@@ -70,20 +64,34 @@ impl Placement {
     }
 }
 
+impl AdoptedPlacement {
+    /// Returns the key epoch, the sequence number and the loss time.
+    fn read_header(&self) -> (u32, u64, u32) {
+        let read_number = |range: Range<usize>| {
+            self.version[range].iter().fold(0, |number, byte| number << 8 | u64::from(*byte))
+        };
+        (read_number(0..4) as u32, read_number(8..16), read_number(16..20) as u32)
+    }
+}
+
 impl Operator {
     /// Returns the placement, unless there has been none since the last new shard map.
-    pub fn get_placement(&self) -> Option<&Placement> {
-        self.placement.as_ref().map(|it| &it.placement)
-    }
-
-    pub(super) fn get_placement_epoch(&self) -> Option<u32> {
-        self.placement.as_ref().map(|it| it.version.key_epoch)
+    pub fn get_placement(&self) -> Option<Placement> {
+        let adopted = self.placement.as_ref()?;
+        let mut lists = adopted.ranges.split(|range| *range == SEPARATOR).map(<[_]>::to_vec);
+        let (moved_ranges, lost_ranges) = (lists.next()?, lists.next()?);
+        Some(Placement { moved_ranges, lost_ranges, loss_time_s: adopted.read_header().2 })
     }
 
     /// Returns a value that increases with every update and every placement.
     pub fn get_version(&self) -> EntryVersion {
-        let placement = self.placement.as_ref().map(|it| it.version);
-        EntryVersion { revision: self.revision, placement }
+        EntryVersion(self.revision, self.placement.as_ref().map_or([0; _], |it| it.version))
+    }
+
+    /// Returns the sequence number of the placement, if the current key has signed it.
+    pub(super) fn get_placement_number(&self) -> Option<u64> {
+        let (key_epoch, sequence_number, _) = self.placement.as_ref()?.read_header();
+        (key_epoch == self.get_key_epoch()).then_some(sequence_number)
     }
 }
 
@@ -115,24 +123,54 @@ impl Cluster {
     ) -> Result<Self, ClusterError> {
         keys.validate(self)?;
         let (operator, entry) = (keys.get_operator(), self.get_operator(keys.get_operator()));
-        let previous = entry.placement.as_ref().map(|it| it.version);
-        let previous = previous.filter(|it| it.key_epoch == entry.get_key_epoch());
-        let sequence_number = previous.map_or(0, |it| it.sequence_number.saturating_add(1));
-        let base_version = entry.get_shard_map_version() as u32;
-        let header = (PREDECESSOR_PREFIX, base_version, sequence_number, placement.loss_time_s);
-        let mut predecessor = Digest([0; 32]);
-        borsh::to_writer(&mut predecessor.0[..], &header).expect("the header has 32 bytes");
+        let sequence_number = entry.get_placement_number().map_or(1, |it| it.saturating_add(1));
+        let header = [
+            &PREDECESSOR_PREFIX[..],
+            &(entry.get_shard_map_version() as u32).to_be_bytes(),
+            &sequence_number.to_be_bytes(),
+            &placement.loss_time_s.to_be_bytes(),
+        ];
+        let predecessor = Digest(header.concat().try_into().expect("the header has 32 bytes"));
         let ranges = [&placement.moved_ranges[..], &[SEPARATOR], &placement.lost_ranges].concat();
         let change = OperatorChange::SetShardMap(ShardMap(ranges));
         let update = OperatorUpdate { operator, predecessor, change };
         let signed = SignedUpdate { signatures: vec![keys.sign(self, &update)], update };
-        let mut cluster = Cow::Borrowed(self);
-        adopt_placements(&mut cluster, &[signed]);
-        ensure_valid!(
-            matches!(cluster, Cow::Owned(_)),
-            "the placement has over {MAX_PLACEMENT_RANGE_COUNT} ranges, or one outside the partitions"
-        );
-        Ok(cluster.into_owned())
+        self.merge_placements(&[signed]).ok_or_else(|| {
+            ClusterError::InvalidValue(format!(
+                "the placement has over {MAX_PLACEMENT_RANGE_COUNT} ranges, or an invalid one"
+            ))
+        })
+    }
+
+    /// Returns this cluster with those of `candidates` that are valid and newer, if there are any.
+    pub(super) fn merge_placements(
+        &self,
+        candidates: &[SignedUpdate<OperatorUpdate>],
+    ) -> Option<Self> {
+        let mut candidates_to_try = candidates.iter().take(OPERATOR_COUNT);
+        candidates_to_try.find(|signed| self.verify_placement(signed).is_some())?;
+        // A copy of the cluster would be faster, and add 1 KB to the npm package.
+        let mut cluster = Self::verify(self.document.clone()).ok()?;
+        cluster.adopt_placements(candidates);
+        Some(cluster)
+    }
+
+    /// Takes those of the first five `candidates` that are valid and newer.
+    pub(super) fn adopt_placements(&mut self, candidates: &[SignedUpdate<OperatorUpdate>]) {
+        for signed in candidates.iter().take(OPERATOR_COUNT) {
+            let Some(adopted) = self.verify_placement(signed) else { continue };
+            let offset = signed.update.operator.to_offset();
+            let index = self.operators[..offset].iter().filter(|it| it.placement.is_some()).count();
+            match self.operators[offset].placement.replace(adopted) {
+                Some(_) => self.document.placements[index] = signed.clone(),
+                None => self.document.placements.insert(index, signed.clone()),
+            }
+            let Digest([first, second, third, fourth, ..]) =
+                hash_with_domain("splitpass/2/placements", &self.document.placements);
+            let tag = u32::from_le_bytes([first, second, third, fourth]).max(1);
+            self.digest = toggle_placement_tag(self.digest, self.placement_tag ^ tag);
+            self.placement_tag = tag;
+        }
     }
 
     /// Returns the placement in `signed` if it is valid here, and newer than its operator's.
@@ -143,31 +181,38 @@ impl Cluster {
         else {
             return None;
         };
-        let header = update.predecessor.0.strip_prefix(PREDECESSOR_PREFIX)?;
-        let (base_version, sequence_number, loss_time_s): (u32, _, _) =
-            borsh::from_slice(header).ok()?;
-        let (entry, key_epoch) = (self.get_operator(update.operator), signature.key_epoch);
-        let version =
-            PlacementVersion { key_epoch, sequence_number, digest: update.compute_digest().0 };
-        let separator_index = ranges.iter().position(|range| *range == SEPARATOR)?;
-        let (moved_ranges, lost_ranges) =
-            (&ranges[..separator_index], &ranges[separator_index + 1..]);
-        let is_valid = u64::from(base_version) == entry.get_shard_map_version()
-            && Some(version) > entry.get_version().placement
+        let (entry, header) = (self.get_operator(update.operator), &update.predecessor.0[16..]);
+        let mut version = [0; _];
+        version[..4].copy_from_slice(&signature.key_epoch.to_be_bytes());
+        version[4..20].copy_from_slice(header);
+        version[20..].copy_from_slice(&signature.signature.0[32..]);
+        let is_valid = is_placement(signed)
+            && header[..4] == (entry.get_shard_map_version() as u32).to_be_bytes()
+            && version > entry.get_version().1
             && ranges.len() <= MAX_PLACEMENT_RANGE_COUNT + 1
-            && is_ascending(moved_ranges, self.settings.partition_count)
-            && is_ascending(lost_ranges, self.settings.partition_count)
             && signature.operator == update.operator
-            && key_epoch <= entry.get_key_epoch()
+            && signature.key_epoch <= entry.get_key_epoch()
             && self.verify_signature(update, signature, KeyPolicy::Active).is_ok();
         if !is_valid {
             return None;
         }
-        let listed_ranges = moved_ranges.iter().filter(|it| entry.get_node(it.node).is_some());
-        let shard_map = entry.get_base_shard_map().reassign_ranges(listed_ranges);
-        let (moved_ranges, lost_ranges) = (moved_ranges.to_vec(), lost_ranges.to_vec());
-        let placement = Placement { moved_ranges, lost_ranges, loss_time_s };
-        Some(AdoptedPlacement { placement, version, shard_map })
+        let mut owners: Vec<_> = entry.get_base_shard_map().iter_owners().collect();
+        let (mut next_index, mut separator_count) = (0, 0);
+        for range in ranges {
+            let (first, last) = (usize::from(range.first.0), usize::from(range.last.0));
+            if *range == SEPARATOR {
+                (next_index, separator_count) = (0, separator_count + 1);
+            } else if first < next_index || last < first || last >= owners.len() {
+                return None;
+            } else {
+                next_index = last + 1;
+                if separator_count == 0 && entry.get_node(range.node).is_some() {
+                    owners[first..next_index].fill(range.node);
+                }
+            }
+        }
+        let (ranges, shard_map) = (ranges.clone(), ShardMap::from_owners(owners));
+        (separator_count == 1).then_some(AdoptedPlacement { version, ranges, shard_map })
     }
 }
 
@@ -186,53 +231,26 @@ impl Reply {
 impl ClusterDocument {
     /// Returns the list that the encodings have in place of `forked_keys`.
     pub(super) fn list_unchained_updates(&self) -> Vec<SignedUpdate<OperatorUpdate>> {
-        self.forked_keys.iter().chain(&self.placements).cloned().collect()
+        let mut updates = self.forked_keys.clone();
+        updates.extend_from_slice(&self.placements);
+        updates
     }
 
     /// The inverse of [`Self::list_unchained_updates`].
     pub(super) fn set_unchained_updates(&mut self, mut updates: Vec<SignedUpdate<OperatorUpdate>>) {
-        let is_placement = |it: &SignedUpdate<OperatorUpdate>| {
-            it.update.predecessor.0.starts_with(PREDECESSOR_PREFIX)
-        };
-        self.placements =
-            updates.split_off(updates.iter().position(is_placement).unwrap_or(updates.len()));
+        let index = updates.iter().position(is_placement).unwrap_or(updates.len());
+        self.placements = updates[index..].to_vec();
+        updates.truncate(index);
         self.forked_keys = updates;
     }
 }
 
-/// Takes each operator's first placement in `candidates`, if that is valid and newer. Ignores the rest.
-pub(super) fn adopt_placements(
-    cluster: &mut Cow<'_, Cluster>,
-    candidates: &[SignedUpdate<OperatorUpdate>],
-) {
-    for operator in OperatorIndex::ALL {
-        let Some(signed) = candidates.iter().find(|it| it.update.operator == operator) else {
-            continue;
-        };
-        let Some(adopted) = cluster.verify_placement(signed) else { continue };
-        let cluster = cluster.to_mut();
-        cluster.operators[operator.to_offset()].placement = Some(adopted);
-        let placements = &mut cluster.document.placements;
-        placements.retain(|it| it.update.operator != operator);
-        let index = placements.partition_point(|it| it.update.operator < operator);
-        placements.insert(index, signed.clone());
-
-        let versions = cluster.operators.each_ref().map(|it| it.get_version().placement);
-        let Digest([first, second, third, fourth, ..]) =
-            hash_with_domain("splitpass/2/placements", &versions);
-        let tag = u32::from_le_bytes([first, second, third, fourth]).max(1);
-        cluster.digest = toggle_placement_tag(cluster.digest, cluster.placement_tag ^ tag);
-        cluster.placement_tag = tag;
-    }
+fn is_placement(signed: &SignedUpdate<OperatorUpdate>) -> bool {
+    signed.update.predecessor.0.starts_with(PREDECESSOR_PREFIX)
 }
 
 /// Converts between a cluster's digest and that of its chains alone, which release 0.4.1 computes.
 fn toggle_placement_tag(mut digest: Digest, tag: u32) -> Digest {
     std::iter::zip(&mut digest.0, tag.to_le_bytes()).for_each(|(byte, mask)| *byte ^= mask);
     digest
-}
-
-fn is_ascending(ranges: &[ShardRange], partition_count: u16) -> bool {
-    ranges.iter().all(|it| it.first <= it.last && it.last.0 < partition_count)
-        && ranges.windows(2).all(|pair| pair[0].last < pair[1].first)
 }

@@ -74,15 +74,6 @@ impl ShardMap {
         Self::from_owners(self.iter_owners().map(|id| if id == old_node { new_node } else { id }))
     }
 
-    /// Returns the map with the owners in `ranges`, which must lie within its partitions.
-    pub fn reassign_ranges<'a>(&self, ranges: impl IntoIterator<Item = &'a ShardRange>) -> Self {
-        let mut owners: Vec<_> = self.iter_owners().collect();
-        for range in ranges {
-            owners[range.first.0.into()..=range.last.0.into()].fill(range.node);
-        }
-        Self::from_owners(owners)
-    }
-
     /// Returns a map that is balanced over `nodes` and moves the fewest partitions possible.
     ///
     /// Neighbouring nodes give up adjacent partitions and each receiver takes consecutive ones,

@@ -153,7 +153,7 @@ fn placements_survive_every_encoding_and_five_of_the_largest_fit_the_pages() {
     let document = cluster.get_document();
     assert_eq!(decode(&encode(document)).as_ref(), Ok(document));
     let parsed = Cluster::from_json(&document.to_json()).unwrap();
-    assert_eq!(parsed.get_operator(OPERATOR).get_placement(), Some(&placement));
+    assert_eq!(parsed.get_operator(OPERATOR).get_placement(), Some(placement));
     assert_eq!(parsed.get_digest(), cluster.get_digest());
     let lengths = fixture.genesis.get_document().get_chain_lengths();
     let pages = (0..MAX_UPDATES_PAGE_COUNT as u8)
