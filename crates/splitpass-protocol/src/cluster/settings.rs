@@ -75,7 +75,13 @@ impl BorshDeserialize for Settings {
         let (argon2_profiles, current_argon2_profile, min_password_length) =
             BorshDeserialize::deserialize_reader(reader)?;
         let (tickets, sign_up) = read_extension(reader)?;
-        let (registrars, applications) = BorshDeserialize::deserialize_reader(reader)?;
+        let registrars = BorshDeserialize::deserialize_reader(reader)?;
+        // The map's own decoder sorts and builds in bulk, which would add 3 KB to the npm package.
+        let mut applications = BTreeMap::new();
+        for _ in 0..u32::deserialize_reader(reader)? {
+            let (audience, key) = BorshDeserialize::deserialize_reader(reader)?;
+            applications.insert(audience, key);
+        }
         Ok(Self {
             partition_count,
             guess_limit,
