@@ -42,12 +42,14 @@ pub enum PeerRequestClass {
     Interactive,
     /// A background transfer, which may be large.
     Bulk,
+    /// As `Bulk`, for one of many pages of records, which the other requests must not wait behind.
+    Download,
 }
 
 impl PeerRequest {
     /// Returns how a transport should schedule the request.
     pub fn get_class(&self) -> PeerRequestClass {
-        use PeerRequestClass::{Bulk, ForwardedStart, Interactive};
+        use PeerRequestClass::{Bulk, Download, ForwardedStart, Interactive};
         use repair::PeerRequest as Repair;
         use takeover::PeerRequest as Takeover;
         match self {
@@ -57,6 +59,7 @@ impl PeerRequest {
             },
             Self::Login(_) | Self::Write(_) => Interactive,
             Self::Repair(Repair::Announce(_) | Repair::GetNewerRecord { .. }) => Interactive,
+            Self::Repair(Repair::ListRecords { .. }) => Download,
             Self::Repair(_) | Self::Shares(_) => Bulk,
             Self::Takeover(
                 Takeover::ExportInstances(_)

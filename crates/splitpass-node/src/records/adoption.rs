@@ -10,6 +10,7 @@ use splitpass_protocol::statement::Certified;
 use splitpass_protocol::store::{StoreError, Table};
 use splitpass_protocol::{AccountId, Partition};
 
+use super::attestation::{AttestedRecord, compute_chunk_digest};
 use super::audit_backlog::AuditLines;
 use super::login_record::reencrypt_shares;
 use super::shares::inherit_shares;
@@ -20,7 +21,8 @@ use crate::ownership::partitions::DataState;
 use crate::{Node, upcalls};
 
 /// Records adopted between two yields: about a millisecond of work, in whole verification batches.
-const CHUNK_SIZE: usize = 32;
+/// [`super::Attestation`] depends on it.
+pub(super) const CHUNK_SIZE: usize = 32;
 const DELETION_CHUNK_SIZE: usize = 256;
 
 /// How a record reached this node.
@@ -47,6 +49,16 @@ pub(crate) fn adopt_records(
     records: &[Record],
     source: Source,
 ) -> Result<usize, Refusal> {
+    adopt_chunk(node, records, source, &[])
+}
+
+/// Verifies no certificate if the digest of `records` is one of `attested_digests`.
+fn adopt_chunk(
+    node: &Node,
+    records: &[Record],
+    source: Source,
+    attested_digests: &[Digest],
+) -> Result<usize, Refusal> {
     if !records.is_sorted_by(|left, right| left.account < right.account) {
         return Err(Refusal::InvalidRequest("records must ascend by account".to_owned()));
     }
@@ -57,38 +69,49 @@ pub(crate) fn adopt_records(
     };
     let mut relevant = Vec::new();
     let is_new_range = is_range_empty(node, records.iter().map(|record| &record.account));
-    for record in records {
+    let versions: Vec<_> = records.iter().map(Record::compute_version).collect();
+    let is_attested = !attested_digests.is_empty() && {
+        let chunk = records.iter().zip(&versions);
+        let chunk = chunk.map(|(record, version)| AttestedRecord::new(record, version.digest));
+        attested_digests.contains(&compute_chunk_digest(&Vec::from_iter(chunk)))
+    };
+    for (record, version) in records.iter().zip(versions) {
         let held = if is_new_range { None } else { read_version(node, &record.account)? };
-        let version = record.compute_version();
         if version.supersedes(held.as_ref()) || held.is_some_and(|it| it.conflicts_with(&version)) {
-            record.add_checks(version.digest, &mut checks)?;
+            if !is_attested {
+                record.add_checks(version.digest, &mut checks)?;
+            }
             relevant.push((record, version.digest));
         }
     }
     checks.verify()?;
 
-    let prepared = prepare_records(node, &cluster, &relevant);
-    let get_partition = |it: &PreparedRecord<'_>| cluster.get_partition(&it.record.account);
-    let mut adopted_count = 0;
-    for group in prepared.chunk_by(|left, right| get_partition(left) == get_partition(right)) {
-        adopted_count += store_records(node, group, source)?;
+    let get_partition = |(record, _): &(&Record, _)| cluster.get_partition(&record.account);
+    let (mut prepared, mut adopted_count) = (prepare_records(node, &cluster, &relevant), 0);
+    for group in relevant.chunk_by(|left, right| get_partition(left) == get_partition(right)) {
+        let rest = prepared.split_off(group.len());
+        adopted_count += store_records(node, std::mem::replace(&mut prepared, rest), source)?;
+    }
+    if is_attested {
+        node.records.counters.attested_count.fetch_add(adopted_count as u64, Ordering::Relaxed);
     }
     Ok(adopted_count)
 }
 
 /// As [`adopt_records`] for any number of records, leaving the processor and the store's capacity to
-/// logins. An error may follow some adoptions.
+/// logins. An error may follow some adoptions. Three operators have signed each of `attested_digests`.
 pub(crate) async fn adopt_in_chunks(
     node: &Node,
     records: &[Record],
     source: Source,
+    attested_digests: &[Digest],
 ) -> Result<usize, Refusal> {
     let mut adopted_count = 0;
     for chunk in records.chunks(CHUNK_SIZE) {
         if source == Source::Bulk {
             node.store.wait_for_capacity().await;
         }
-        adopted_count += adopt_records(node, chunk, source)?;
+        adopted_count += adopt_chunk(node, chunk, source, attested_digests)?;
         // A write in progress waits for the adoption of its one record.
         if records.len() > 1 {
             node.yield_to_logins().await;
@@ -157,7 +180,7 @@ fn is_range_empty<'a>(
 /// Applies the adoption rule to one or more `records` of one partition, under its lock.
 fn store_records(
     node: &Node,
-    records: &[PreparedRecord<'_>],
+    records: Vec<PreparedRecord<'_>>,
     source: Source,
 ) -> Result<usize, Refusal> {
     let (mut adopted, mut conflicting): (Vec<&Record>, Vec<&Record>) = Default::default();
@@ -166,12 +189,12 @@ fn store_records(
     let (is_complete, mut new_writes) = (guard.get_row().data == DataState::Complete, Vec::new());
     let (mut changes, mut audit_lines) = (RecordBatch::new(node), AuditLines::default());
     let is_new_range = is_range_empty(node, records.iter().map(|it| &it.record.account));
-    for PreparedRecord { record, row, login } in records {
+    for PreparedRecord { record, mut row, mut login } in records {
         let account = &record.account;
         let held = if is_new_range { None } else { RecordRow::read(node, account)? };
         let (version, held_version) =
             (row.get_version(), held.as_ref().map(RecordRow::get_version));
-        conflicting.extend(held_version.filter(|it| it.conflicts_with(&version)).map(|_| *record));
+        conflicting.extend(held_version.filter(|it| it.conflicts_with(&version)).map(|_| record));
         if !version.supersedes(held_version.as_ref()) {
             continue;
         }
@@ -179,7 +202,6 @@ fn store_records(
         if !is_complete {
             upcalls::count_copied_record(node, record)?;
         }
-        let (mut row, mut login) = (row.clone(), login.clone());
         inherit_shares(node, account, held.as_ref(), (&mut row, &mut login), is_complete);
         held.iter().for_each(|held| row.inherit_lineage(node, record, held));
         changes.replace_record(account, held.as_ref(), Some((&row, &login)));

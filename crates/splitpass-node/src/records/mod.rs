@@ -1,6 +1,7 @@
 //! Certified records: their format, their storage, and the one rule by which a node adopts them.
 
 pub(crate) mod adoption;
+pub(crate) mod attestation;
 mod audit_backlog;
 mod audit_events;
 mod bucket_tree;
@@ -23,6 +24,7 @@ use std::sync::atomic::AtomicU64;
 use splitpass_protocol::store::StoreError;
 
 pub(crate) use self::adoption::{Source, adopt_records, delete_partition};
+pub use self::attestation::Attestation;
 pub(crate) use self::audit_backlog::StagedEvent;
 pub(crate) use self::audit_events::AuditEvent;
 pub use self::feed::{FeedCursor, FeedPage};
@@ -56,6 +58,7 @@ pub(crate) struct State {
 #[derive(Default)]
 pub(crate) struct Counters {
     pub(crate) adopted_count: AtomicU64,
+    pub(crate) attested_count: AtomicU64,
     pub(crate) conflict_count: AtomicU64,
     pub(crate) retired_key_write_count: AtomicU64,
 }

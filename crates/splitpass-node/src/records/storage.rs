@@ -13,6 +13,7 @@ use splitpass_protocol::encoding::{DecodeError, decode, read_extension, write_ex
 use splitpass_protocol::store::{Row, Store, StoreError, Table, WriteBatch};
 use splitpass_protocol::{AccountId, OPERATOR_COUNT};
 
+use super::attestation::AttestedRecord;
 use super::bucket_tree::BucketTree;
 use super::feed::FeedCursor;
 use super::lineage::{Lineage, write_lineage};
@@ -172,6 +173,11 @@ impl RecordRow {
             write_certificate,
             abort_certificate,
         })
+    }
+
+    pub(crate) fn to_attested_record(&self, account: AccountId) -> AttestedRecord {
+        let Self { digest: state_digest, write_certificate, abort_certificate, .. } = *self;
+        AttestedRecord { account, state_digest, write_certificate, abort_certificate }
     }
 
     pub(crate) fn get_version(&self) -> RecordVersion {

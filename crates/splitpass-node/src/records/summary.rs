@@ -116,9 +116,13 @@ impl BucketRange {
         build_account(self.first, 0)..=build_account(self.last, 0xff)
     }
 
+    pub(crate) fn count_buckets(self) -> u64 {
+        u64::from(self.last - self.first) + 1
+    }
+
     /// Divides the range into at most `part_count` ascending parts.
     pub(crate) fn split(self, part_count: usize) -> Vec<Self> {
-        let length = (usize::from(self.last - self.first) + 1).div_ceil(part_count);
+        let length = (self.count_buckets() as usize).div_ceil(part_count);
         let build_part = |first: u16| Self {
             first,
             last: first.saturating_add((length - 1) as u16).min(self.last),

@@ -172,20 +172,31 @@ impl Peer {
         let (mut page, mut is_complete) = (Vec::<Record>::new(), ranges.is_empty());
         while !is_complete {
             let after = page.last().map(|record| record.account);
-            let request = PeerRequest::ListRecords { ranges: ranges.to_vec(), after };
-            let (response, adoption) =
-                join(self.call(request, PAGE_TIMEOUT), self.adopt_page(page, Source::Bulk)).await;
+            let (next_page, adoption) =
+                join(self.fetch_page(ranges, after), self.adopt_page(page, Source::Bulk)).await;
             adoption?;
-            let PeerResponse::Records { records, is_complete: is_last_page } = response? else {
-                return Err(build_invalid_response("a page of records"));
-            };
-            let entries = records
-                .iter()
-                .map(|it| (it.account, it.write_certificate.or(it.abort_certificate).is_some()));
-            check_page(ranges, after, entries, is_last_page, MAX_RECORDS_PER_MESSAGE)?;
-            (page, is_complete) = (records, is_last_page);
+            (page, is_complete) = next_page?;
         }
         self.adopt_page(page, Source::Bulk).await
+    }
+
+    /// Returns the unverified records of `ranges` that follow `after`, and whether they are the last.
+    pub(super) async fn fetch_page(
+        &self,
+        ranges: &[BucketRange],
+        after: Option<AccountId>,
+    ) -> Result<(Vec<Record>, bool), PeerError> {
+        let request = PeerRequest::ListRecords { ranges: ranges.to_vec(), after };
+        let PeerResponse::Records { records, is_complete } =
+            self.call(request, PAGE_TIMEOUT).await?
+        else {
+            return Err(build_invalid_response("a page of records"));
+        };
+        let entries = records
+            .iter()
+            .map(|it| (it.account, it.write_certificate.or(it.abort_certificate).is_some()));
+        check_page(ranges, after, entries, is_complete, MAX_RECORDS_PER_MESSAGE)?;
+        Ok((records, is_complete))
     }
 
     async fn copy_superseding_records(&self, ranges: &[BucketRange]) -> Result<(), PeerError> {
@@ -212,7 +223,7 @@ impl Peer {
         }
         let node = Arc::clone(&self.node);
         node.repair.counters.fetched_count.fetch_add(records.len() as u64, Ordering::Relaxed);
-        let adoption = async move { adopt_in_chunks(&node, &records, source).await };
+        let adoption = async move { adopt_in_chunks(&node, &records, source, &[]).await };
         Ok(self.node.environment.run_in_task(adoption).await.map(drop)?)
     }
 }

@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod compare;
+mod download;
 mod follower;
 mod handover;
 mod replacement;
@@ -16,17 +17,21 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use splitpass_protocol::encoding::read_bounded_vec;
+use splitpass_protocol::statement::OperatorSignature;
 use splitpass_protocol::store::StoreError;
 use splitpass_protocol::{AccountId, NodeId, OperatorIndex};
 
 pub(super) use self::compare::copy_partition;
+pub(super) use self::download::download_partition;
 pub(super) use self::follower::read_feeds;
 pub(super) use self::handover::hand_over_records;
 pub(super) use self::replacement::replace_partial_records;
 pub(super) use self::serve::handle_peer_request;
 pub(super) use self::sync::{announce_record, fetch_account, sync_account};
 use super::{Node, NodeParameters};
-use crate::records::{BucketRange, FeedCursor, FeedPage, Record, RecordVersion, Summary};
+use crate::records::{
+    Attestation, BucketRange, FeedCursor, FeedPage, Record, RecordVersion, Summary,
+};
 
 /// The most records in one message: about 1.3 MB.
 pub const MAX_RECORDS_PER_MESSAGE: usize = 1024;
@@ -71,6 +76,13 @@ pub enum PeerRequest {
         /// From the previous page.
         cursor: Option<FeedCursor>,
     },
+    /// Answered by [`PeerResponse::Attestation`] for the page that [`Self::ListRecords`] would return.
+    AttestRecords {
+        /// The accounts to attest.
+        ranges: Vec<BucketRange>,
+        /// The last account of the previous page.
+        after: Option<AccountId>,
+    },
 }
 
 /// The answer to a [`PeerRequest`].
@@ -97,6 +109,8 @@ pub enum PeerResponse {
     },
     /// A part of the node's feed.
     Feed(FeedPage),
+    /// The node's attestation of a page, and its operator's signature.
+    Attestation(Attestation, OperatorSignature),
 }
 
 /// Gauges over the partitions that a node serves, and its counters since it started.
@@ -110,6 +124,8 @@ pub struct RepairStatistics {
     pub unreadable_share_count: u64,
     /// Records adopted from any source.
     pub adopted_count: u64,
+    /// Adopted records whose certificates three peers attested, and this node did not verify.
+    pub attested_count: u64,
     /// Records received from peers on this node's request.
     pub fetched_count: u64,
     /// Certified records whose version this node held with another state. Any is an alarm.
@@ -126,6 +142,7 @@ pub struct RepairStatistics {
 
 pub(super) struct State {
     sync_limiter: sync::SyncLimiter,
+    scheduler: download::Scheduler,
     /// Makes followers fetch one at a time, so that each skips what the last one adopted.
     fetch_lock: futures::lock::Mutex<()>,
     /// The monotonic time of the last [`PeerRequest::Offer`] that brought a record.
@@ -147,6 +164,7 @@ impl State {
     pub(super) fn load(_: &NodeParameters) -> Result<Self, StoreError> {
         Ok(Self {
             sync_limiter: Mutex::default(),
+            scheduler: download::Scheduler::default(),
             fetch_lock: futures::lock::Mutex::new(()),
             last_offer_time: Mutex::default(),
             feed_end_times: Mutex::default(),
@@ -173,6 +191,7 @@ impl Node {
         let mut statistics = RepairStatistics {
             record_count: index.summarize_ranges(&ranges).record_count,
             adopted_count: self.records.counters.adopted_count.load(Ordering::Relaxed),
+            attested_count: self.records.counters.attested_count.load(Ordering::Relaxed),
             fetched_count: counters.fetched_count.load(Ordering::Relaxed),
             conflict_count: self.records.counters.conflict_count.load(Ordering::Relaxed),
             comparison_count: counters.comparison_count.load(Ordering::Relaxed),

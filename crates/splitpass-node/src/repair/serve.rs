@@ -11,7 +11,9 @@ use crate::Node;
 use crate::ownership::SourceRule;
 use crate::records::adoption::adopt_in_chunks;
 use crate::records::storage::RecordRow;
-use crate::records::{BucketRange, MAX_VERSIONS_PER_MESSAGE, Record, Source, feed, read_record};
+use crate::records::{
+    Attestation, BucketRange, MAX_VERSIONS_PER_MESSAGE, Record, Source, feed, read_record,
+};
 
 /// Rows read between two yields.
 const SCAN_CHUNK_SIZE: usize = 128;
@@ -78,6 +80,14 @@ pub(crate) async fn handle_peer_request(
             let is_complete = records.len() < MAX_RECORDS_PER_MESSAGE;
             Ok(PeerResponse::Records { records, is_complete })
         }
+        PeerRequest::AttestRecords { ranges, after } => {
+            let convert = |account, row: RecordRow| Ok(row.to_attested_record(account));
+            let page =
+                read_page(node, sender, &ranges, after, MAX_RECORDS_PER_MESSAGE, convert).await?;
+            let attestation = Attestation::from_page(&page);
+            let signature = node.get_keys().sign(&node.get_cluster(), &attestation);
+            Ok(PeerResponse::Attestation(attestation, signature))
+        }
         PeerRequest::ReadFeed { ranges, cursor } => {
             check_ranges(&ranges)?;
             feed::read_feed(node, &ranges, cursor).await.map(PeerResponse::Feed)
@@ -93,7 +103,7 @@ async fn adopt_offer(node: &Node, records: &[Record], source: Source) -> Result<
             node.lock_account(account).check_serving()?;
         }
     }
-    Ok(adopt_in_chunks(node, records, source).await? as u32)
+    Ok(adopt_in_chunks(node, records, source, &[]).await? as u32)
 }
 
 pub(super) fn lock_and_read_record(node: &Node, account: &AccountId) -> Result<Record, StoreError> {

@@ -18,9 +18,9 @@ use super::{PeerRequest, PeerResponse, attempts, call};
 use crate::ownership::SourceRule;
 use crate::ownership::partitions::DataState;
 use crate::peer::{build_response_error, build_variant_error};
-use crate::{Node, PeerError, shares};
+use crate::{Node, PeerError, repair, shares};
 
-/// How long one peer is the only source of a partition.
+/// How long one peer is the only one with which a partition is compared.
 const FIRST_SOURCE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Ends a copy that two failed peers prolong, so that the next pass can use a recovered one.
 const COPY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -64,9 +64,18 @@ pub(super) async fn copy_partition(
         Source { node, partition, rule, operator, address, epoch }
     };
 
-    // One source first, so that each record is transferred and verified once. The others then only
-    // compare digests.
+    let mut record_counts = Vec::from_iter(sources.by_peer.values().map(|it| it.record_count));
+    record_counts.sort_unstable();
+    let addresses = sources.by_peer.iter().map(|(peer, it)| (*peer, it.address.clone())).collect();
+    // No single liar moves the median.
+    let record_count = record_counts[(record_counts.len() - 1) / 2];
     let slow_copy_counts = &node.takeover.takeovers.slow_copy_counts;
+    for peer in repair::download_partition(node, partition, addresses, record_count).await {
+        slow_copy_counts[peer.to_offset()].fetch_add(1, SeqCst);
+    }
+
+    // One source first, so that each record that is still missing is transferred and verified once. The
+    // others then only compare digests.
     let first_index = usize::from(partition.0) % peers.len();
     peers.rotate_left(first_index);
     peers.sort_by_cached_key(|peer| slow_copy_counts[peer.to_offset()].load(SeqCst));

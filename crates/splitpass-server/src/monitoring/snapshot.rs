@@ -36,6 +36,7 @@ pub(super) fn register_snapshot(server: &Server, registry: &mut Registry) {
         ("ballots", "Paxos ballots started", write.ballot_count),
         ("retried_ballots", "Paxos ballots that followed a failed one", write.retried_ballot_count),
         ("adopted_records", "Records adopted from any source", repair.adopted_count),
+        ("attested_records", "Adopted records that three peers attested", repair.attested_count),
         ("fetched_records", "Records fetched from peers", repair.fetched_count),
         ("record_conflicts", "Certified records that differ at an equal version", repair.conflict_count),
         ("capped_tickets", "Reset and erase tickets that counted against a cap", write.capped_ticket_count),

@@ -25,6 +25,9 @@ use crate::{AdminError, AdminRequest, AdminResponse, FileConfig, NodeConfig, Ser
 /// Bounds the requests that await a connection or room in its socket.
 const MAX_QUEUED_COMMANDS: usize = 8192;
 const MAX_QUEUED_BYTES: usize = 64 << 20;
+/// The further connections to a node while records are downloaded from it. With CUBIC, one connection
+/// carries 1 to 8 MB/s across a wide-area network that loses 0.02% of its packets.
+const DOWNLOAD_CONNECTION_COUNT: u64 = 4;
 /// Covers two rounds of heartbeats.
 const CERTIFICATE_FAILURE_LIFETIME: Duration = Duration::from_secs(5);
 
@@ -41,6 +44,7 @@ pub(super) struct Links {
     pub(super) certificate_failure_times: Mutex<[Option<Instant>; OPERATOR_COUNT]>,
     executors: Executors,
     next_call_id: AtomicU64,
+    download_counts: [AtomicU64; OPERATOR_COUNT],
 }
 
 pub(super) struct Queue {
@@ -120,6 +124,7 @@ impl PeerClient {
             certificate_failure_times,
             executors,
             next_call_id,
+            download_counts: Default::default(),
         }))
     }
 
@@ -135,8 +140,15 @@ impl PeerClient {
         class: PeerRequestClass,
         payload: Vec<u8>,
     ) -> BoxFuture<'static, Result<Vec<u8>, NetworkError>> {
-        let lane = if class == PeerRequestClass::Bulk { Lane::Bulk } else { Lane::Interactive };
-        let destination = Destination { operator, address: node.peer_address.clone(), lane };
+        let connection_index = match class {
+            PeerRequestClass::Download => {
+                let counter = &self.0.download_counts[operator.to_offset()];
+                1 + counter.fetch_add(1, Ordering::Relaxed) % DOWNLOAD_CONNECTION_COUNT
+            }
+            _ => 0,
+        };
+        let (address, lane) = (node.peer_address.clone(), Lane::from(class));
+        let destination = Destination { operator, address, lane, connection_index };
         let call_id = self.0.next_call_id.fetch_add(1, Ordering::Relaxed);
         let (response_sender, response) = oneshot::channel();
         let frame = Frame { kind, call_id, payload };

@@ -40,6 +40,7 @@ pub(super) struct Destination {
     pub(super) operator: OperatorIndex,
     pub(super) address: String,
     pub(super) lane: Lane,
+    pub(super) connection_index: u64,
 }
 
 pub(super) enum Command {
@@ -101,7 +102,7 @@ pub(super) async fn run_link(
             }
         };
         if let Err(error) = result {
-            let Destination { operator, address, lane } = &destination;
+            let Destination { operator, address, lane, .. } = &destination;
             if error.kind() == io::ErrorKind::Unsupported {
                 tracing::error!(%operator, address, %error, "refusing an outdated peer");
             } else if std::mem::take(&mut was_reachable) {
@@ -124,7 +125,7 @@ pub(super) async fn run_link(
 }
 
 async fn connect(tls: &TlsContext, destination: &Destination) -> io::Result<TlsStream<TcpStream>> {
-    let Destination { operator, address, lane } = destination;
+    let Destination { operator, address, lane, .. } = destination;
     let config = &tls.get_operator(*operator).map_err(io::Error::other)?.outbound_config;
     let name =
         ServerName::try_from(build_operator_tls_name(*operator)).map_err(io::Error::other)?;

@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustls::pki_types::CertificateDer;
+use splitpass_node::PeerRequestClass;
 use splitpass_protocol::OperatorIndex;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -45,6 +46,15 @@ impl Lane {
         match self {
             Self::Interactive => executors.select_peer_worker(),
             Self::Bulk => &executors.background,
+        }
+    }
+}
+
+impl From<PeerRequestClass> for Lane {
+    fn from(class: PeerRequestClass) -> Self {
+        match class {
+            PeerRequestClass::ForwardedStart | PeerRequestClass::Interactive => Self::Interactive,
+            PeerRequestClass::Bulk | PeerRequestClass::Download => Self::Bulk,
         }
     }
 }

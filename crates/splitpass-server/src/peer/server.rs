@@ -275,7 +275,7 @@ async fn read_requests(
             _ => PeerRequestClass::Interactive,
         };
         // The caller names the lane, and only the bulk lane accounts for large responses.
-        if class == PeerRequestClass::Bulk && caller.lane != Lane::Bulk {
+        if Lane::from(class) == Lane::Bulk && caller.lane != Lane::Bulk {
             return Err(io::Error::other("a bulk request arrived on the interactive lane"));
         }
         let is_cancellable = class == PeerRequestClass::ForwardedStart;

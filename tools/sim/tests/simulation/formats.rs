@@ -63,6 +63,8 @@ fn message_fixtures_are_unchanged() {
     check_encoding::<login::PeerResponse>("version-6/peer-response-login");
     check_encoding::<ownership::PeerRequest>("version-6/peer-request-ownership");
     check_encoding::<ownership::PeerResponse>("version-6/peer-response-ownership");
+    check_encoding::<repair::PeerRequest>("version-7/peer-request-repair");
+    check_encoding::<repair::PeerResponse>("version-7/peer-response-repair");
     check_encoding::<Request>("version-7/request");
     check_encoding::<Reply>("version-7/reply");
     check_encoding::<WriteBatch>("version-1/log-batch");

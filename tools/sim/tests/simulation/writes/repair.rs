@@ -1,5 +1,7 @@
 //! Feeds, range digests, pulls of one account, offers and partition copies.
 
+mod download;
+
 use std::time::Duration;
 
 use splitpass_node::PeerRequest;

@@ -1,0 +1,160 @@
+//! Rebuilds of partitions that are large enough to be downloaded from all sources at once.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::FutureExt;
+use splitpass_node::records::Attestation;
+use splitpass_node::repair::PeerResponse;
+use splitpass_protocol::encoding::{decode, encode, hash_with_domain};
+use splitpass_sim::NetworkConditions;
+
+use super::*;
+use crate::support::{SECOND, decode_peer_call};
+
+type RepairResult = Result<PeerResponse, Refusal>;
+
+/// Starts a cluster with round trips of 100 ms, whose operators all hold the returned records.
+fn start_preloaded_cluster(record_count: usize) -> (Fixture, Vec<Record>) {
+    let fixture = Fixture::new(0);
+    let records = build_records(&fixture, record_count);
+    preload(&fixture, &ALL_OPERATORS, &records);
+    let (minimum_delay, maximum_delay) = (SECOND / 20, SECOND / 20);
+    let conditions = NetworkConditions { minimum_delay, maximum_delay, ..Default::default() };
+    fixture.network.set_conditions(conditions);
+    (fixture, records)
+}
+
+/// Lets `edit_response` change each response to a repair request, given its sender.
+fn edit_responses(
+    fixture: &Fixture,
+    edit_response: impl Fn(u8, &repair::PeerRequest, &mut RepairResult) + Send + Sync + 'static,
+) {
+    let edit_response = Arc::new(edit_response);
+    fixture.network.set_interceptor(move |network, call| {
+        let Some((_, PeerRequest::Repair(request))) = decode_peer_call(&call) else {
+            return network.transmit(call);
+        };
+        let (sender, edit_response) = (call.destination.operator.get(), Arc::clone(&edit_response));
+        let edit_bytes = move |bytes: Vec<u8>| {
+            let mut response = decode(&bytes).expect("it is valid");
+            edit_response(sender, &request, &mut response);
+            encode(&response)
+        };
+        network.transmit(call).map(|result| result.map(edit_bytes)).boxed()
+    });
+}
+
+/// Wipes operator 5, and returns its statistics once it has the others' summaries.
+fn rebuild_within(fixture: &Fixture, timeout: Duration) -> RepairStatistics {
+    fixture.wipe(get_name(5));
+    fixture.start(get_name(5));
+    let is_ready = || fixture.get_node(get_name(5)).is_ready();
+    assert!(fixture.block_on(fixture.wait_until(timeout, is_ready)), "not ready in {timeout:?}");
+    assert_eq!(get_summaries(fixture, 5), get_summaries(fixture, 4));
+    get_statistics(fixture, 5)
+}
+
+#[test]
+fn all_sources_send_pages_at_once_and_attestations_replace_verification() {
+    let (fixture, _) = start_preloaded_cluster(24_000);
+    let page_counts = Arc::new([(); 4].map(|()| AtomicUsize::new(0)));
+    let counts = Arc::clone(&page_counts);
+    edit_responses(&fixture, move |sender, request, _| {
+        if matches!(request, repair::PeerRequest::ListRecords { .. }) {
+            counts[usize::from(sender) - 1].fetch_add(1, Relaxed);
+        }
+    });
+    let statistics = rebuild_within(&fixture, 2 * SECOND);
+    assert_eq!((statistics.fetched_count, statistics.attested_count), (24_001, 24_001));
+    assert!(page_counts.iter().all(|count| count.load(Relaxed) >= 10), "{page_counts:?}");
+}
+
+#[test]
+fn certificates_are_verified_if_two_sources_cannot_attest() {
+    let (fixture, _) = start_preloaded_cluster(6000);
+    for (old_operators, attests_most) in [(1..=1, true), (1..=2, false)] {
+        edit_responses(&fixture, move |sender, request, response| {
+            if matches!(request, repair::PeerRequest::AttestRecords { .. })
+                && old_operators.contains(&sender)
+            {
+                *response = Err(Refusal::InvalidRequest("unknown variant".to_owned()));
+            }
+        });
+        let RepairStatistics { fetched_count, attested_count, .. } =
+            rebuild_within(&fixture, 2 * SECOND);
+        assert_eq!((fetched_count, attested_count > 0), (6001, attests_most));
+    }
+}
+
+#[test]
+fn sources_that_omit_records_or_stall_delay_a_rebuild_by_seconds() {
+    let (fixture, _) = start_preloaded_cluster(6000);
+    edit_responses(&fixture, |sender, _, response| {
+        if let (1 | 2, Ok(PeerResponse::Records { records, is_complete: true })) =
+            (sender, response)
+        {
+            records.truncate(records.len() * usize::from(sender - 1) * 3 / 4);
+        }
+    });
+    rebuild_within(&fixture, 10 * SECOND);
+
+    fixture.drop_peer_requests(|receiver, request| {
+        use repair::PeerRequest::{AttestRecords, ListRecords};
+        receiver == 1
+            && matches!(request, PeerRequest::Repair(ListRecords { .. } | AttestRecords { .. }))
+    });
+    rebuild_within(&fixture, 20 * SECOND);
+}
+
+/// Returns how many records with a forged certificate operator 5 adopts, if operators 1 to 3 send such
+/// records, and each attests them with the keys of its entry in `signers`, or else honestly.
+fn count_adopted_forgeries(signers: [Option<u8>; 3]) -> usize {
+    let (fixture, records) = start_preloaded_cluster(4000);
+    let forge_certificate = |record: &mut Record| {
+        record.write_certificate.iter_mut().for_each(|it| it.signatures[0].signature.0[0] ^= 1);
+    };
+    let mut forged = [&records[..], &[fixture.read_record(1)]].concat();
+    forged.sort_by_key(|record| record.account);
+    forged.iter_mut().for_each(forge_certificate);
+    let cluster = fixture.get_cluster();
+    let keys = signers.map(|signer| signer.map(|it| fixture.get_keys(get_name(it).operator)));
+    edit_responses(&fixture, move |sender, request, response| match (request, response) {
+        (repair::PeerRequest::ListRecords { .. }, Ok(PeerResponse::Records { records, .. }))
+            if sender <= 2 =>
+        {
+            records.iter_mut().for_each(forge_certificate);
+        }
+        (repair::PeerRequest::AttestRecords { ranges, .. }, response) => {
+            let Some(Some(keys)) = keys.get(usize::from(sender) - 1) else { return };
+            let page = forged.iter().filter(|it| ranges[0].get_accounts().contains(&it.account));
+            let page = Vec::from_iter(page.map(|it| {
+                (it.account, it.state.compute_digest(), it.write_certificate, it.abort_certificate)
+            }));
+            let hash_chunk = |chunk| hash_with_domain("splitpass/7/attested-records", &chunk);
+            let attestation = Attestation(page.chunks(32).map(hash_chunk).collect());
+            let signature = keys.sign(&cluster, &attestation);
+            *response = Ok(PeerResponse::Attestation(attestation, signature));
+        }
+        _ => {}
+    });
+    fixture.wipe(get_name(5));
+    fixture.start(get_name(5));
+    fixture.advance_time(10 * SECOND);
+    let count_forgeries = |page: &[Record]| {
+        let request = repair::PeerRequest::GetRecords(page.iter().map(|it| it.account).collect());
+        let Ok(PeerResponse::Records { records, .. }) = fixture.call_repair(5, request) else {
+            panic!("operator 5 does not return its records");
+        };
+        std::iter::zip(page, records).filter(|(expected, stored)| *expected != stored).count()
+    };
+    records.chunks(MAX_RECORDS_PER_MESSAGE).map(count_forgeries).sum()
+}
+
+#[test]
+fn forged_certificate_needs_the_signing_keys_of_three_operators() {
+    assert_eq!(count_adopted_forgeries([Some(1), Some(2), None]), 0);
+    assert_eq!(count_adopted_forgeries([Some(1), Some(2), Some(2)]), 0);
+    assert!(count_adopted_forgeries([Some(1), Some(2), Some(3)]) > 0);
+}
