@@ -41,10 +41,9 @@ pub(super) async fn handle_prepare(
     if !lead.is_zero() {
         node.environment.sleep(lead).await;
     }
-    fetch_missing_predecessor(node, &instance, &ballot).await?;
 
-    let now = node.get_trusted_time()?;
     let response = update_instance(node, &instance, &ballot, |position| {
+        let now = node.get_trusted_time()?;
         let state = match position.state {
             None => {
                 AcceptorState { authorization, opened_at: now, promised: ballot, accepted: None }
@@ -60,8 +59,8 @@ pub(super) async fn handle_prepare(
         };
         state.write(node)?;
         Ok(Ok((state.accepted, position.recorded_epochs)))
-    })?;
-    let (accepted, recorded_epochs) = match response {
+    });
+    let (accepted, recorded_epochs) = match response.await? {
         Ok(promised) => promised,
         Err(rejection) => return Ok(rejection),
     };
@@ -96,7 +95,6 @@ pub(super) async fn handle_accept(
             }
         }
     }
-    fetch_missing_predecessor(node, &instance, &ballot).await?;
 
     let response = update_instance(node, &instance, &ballot, |position| {
         let value = request.proposal.value.as_ref();
@@ -119,8 +117,8 @@ pub(super) async fn handle_accept(
         }
         AcceptorState { promised: ballot, accepted: Some(request), ..state }.write(node)?;
         Ok(Ok(vote))
-    })?;
-    let vote = match response {
+    });
+    let vote = match response.await? {
         Ok(vote) => vote,
         Err(rejection) => return Ok(rejection),
     };
@@ -153,44 +151,42 @@ pub(super) fn check_key_epoch(node: &Node, value: &WriteValue) -> Result<(), Ref
     Ok(())
 }
 
-/// Asks the proposer for the record that `instance` follows, if this node missed it.
-async fn fetch_missing_predecessor(
-    node: &Arc<Node>,
-    instance: &Instance,
-    ballot: &Ballot,
-) -> Result<(), Refusal> {
-    let next_instance = {
-        let guard = node.lock_account(&instance.account);
-        guard.check_serving()?;
-        records::read_record(node, &instance.account)?.get_next_instance()
-    };
-    if next_instance < *instance && ballot.operator != node.operator {
-        repair::fetch_account(node, instance.account, ballot.operator).await;
-    }
-    Ok(())
-}
-
 /// Runs `update` under the account's lock if this node may vote in `instance` under the ballot's
 /// epochs. The inner error is the response of a node that does not vote.
-fn update_instance<T>(
-    node: &Node,
+///
+/// It first asks the proposer for the record that `instance` follows, if this node missed it.
+async fn update_instance<T>(
+    node: &Arc<Node>,
     instance: &Instance,
     ballot: &Ballot,
     update: impl FnOnce(Position) -> Result<Result<T, PeerResponse>, Refusal>,
 ) -> Result<Result<T, PeerResponse>, Refusal> {
-    let guard = node.lock_account(&instance.account);
-    let recorded_epochs = guard.check_serving()?;
-    let record = records::read_record(node, &instance.account)?;
-    match record.get_next_instance().cmp(instance) {
-        Ordering::Greater => return Ok(Err(PeerResponse::Decided(Box::new(record)))),
-        Ordering::Less => return Err(Refusal::Undecided),
-        Ordering::Equal => guard.check_epochs(Some(ballot.epochs))?,
-    };
+    let mut may_fetch = ballot.operator != node.operator;
+    loop {
+        {
+            let guard = node.lock_account(&instance.account);
+            let recorded_epochs = guard.check_serving()?;
+            let record = records::read_record(node, &instance.account)?;
+            match record.get_next_instance().cmp(instance) {
+                Ordering::Greater => return Ok(Err(PeerResponse::Decided(Box::new(record)))),
+                Ordering::Equal => {
+                    guard.check_epochs(Some(ballot.epochs))?;
+                    let state = read_state(node, instance)?;
+                    return update(Position { record, state, recorded_epochs });
+                }
+                Ordering::Less if std::mem::take(&mut may_fetch) => {}
+                Ordering::Less => return Err(Refusal::Undecided),
+            }
+        }
+        repair::fetch_account(node, instance.account, ballot.operator).await;
+    }
+}
+
+fn read_state(node: &Node, instance: &Instance) -> Result<Option<AcceptorState>, Refusal> {
     let state = AcceptorState::read(node, &instance.account)?;
     // A rebuild can import a later instance before the record that precedes it.
     if state.as_ref().is_some_and(|state| state.get_instance() > *instance) {
         return Err(Refusal::Undecided);
     }
-    let state = state.filter(|state| state.get_instance() == *instance);
-    update(Position { record, state, recorded_epochs })
+    Ok(state.filter(|state| state.get_instance() == *instance))
 }

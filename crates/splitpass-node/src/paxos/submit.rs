@@ -41,7 +41,12 @@ pub(crate) async fn submit(node: &Arc<Node>, request: WriteRequest) -> Result<Re
         let epochs = guard.check_serving()?;
         Ok((records::read_record(node, &instance.account)?, epochs))
     };
+    let read_revision = || {
+        let _guard = node.lock_account(&instance.account);
+        node.store.get_login_revision(&instance.account.0)
+    };
 
+    let revision = read_revision();
     let (mut record, mut epochs) = read_position()?;
     if record.get_next_instance() < instance {
         repair::sync_account(node, instance.account).await;
@@ -62,7 +67,10 @@ pub(crate) async fn submit(node: &Arc<Node>, request: WriteRequest) -> Result<Re
         }
         let candidate = Candidate { authorization, value: Some(value) };
         let completion = drive_instance(node, candidate, DECISION_TIMEOUT)?;
-        (record, epochs) = read_position()?;
+        // A decision since the last read has not completed the instance, which was not driven yet.
+        if read_revision() != revision {
+            (record, epochs) = read_position()?;
+        }
         if record.get_next_instance() <= instance {
             node.environment.run_with_timeout(DECISION_TIMEOUT, completion).await;
             (record, epochs) = read_position()?;

@@ -3,10 +3,12 @@
 //! A node restores an approval only if all four peers return it. A withdrawal succeeds once three have
 //! it, so one honest peer contradicts the withdrawn approval. Nor can two peers invent one.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
 use splitpass_protocol::encoding::decode;
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::{StoreError, Table, WriteBatch};
@@ -24,6 +26,11 @@ const TAKEOVER_FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 /// The most copies for one operator and partition. It bounds what a malicious operator can store.
 const MAX_COPY_COUNT: usize = 256;
 const ROW_PREFIX: &[u8] = b"approvals/copy/";
+
+/// Whether each partition that has had a write may hold copies. Nearly all hold none, and their writes
+/// then need no lookups. An entry changes only under its partition's lock.
+#[derive(Default)]
+pub(super) struct CopyIndex(Mutex<BTreeMap<Partition, bool>>);
 
 /// A value in [`Table::Metadata`].
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -128,6 +135,7 @@ pub(super) async fn hold_copy(
                 node.get_cluster().get_operator(sender).get_oldest_active_epoch();
             let row = CopyRow { copy, oldest_active_epoch };
             batch.put(Table::Metadata, &build_row_key(sender, &account), &row);
+            node.takeover.approval_copies.0.lock().insert(partition, true);
             node.store.write(batch)?;
         }
     }
@@ -159,6 +167,9 @@ pub(super) fn export_copies(
 /// Adds to `batch` that no write up to `record` has ended the copies for its account, where that holds.
 /// A takeover can check only the last few writes itself. The caller holds the account's lock.
 pub(crate) fn advance_approval_copies(node: &Node, record: &Record, batch: &mut WriteBatch) {
+    if !may_hold_copies(node, node.get_partition(&record.account)) {
+        return;
+    }
     for peer in node.operator.iter_peers() {
         let key = build_row_key(peer, &record.account);
         if let Ok(Some(mut row)) = node.store.read::<CopyRow>(Table::Metadata, &key)
@@ -183,6 +194,18 @@ pub(super) fn delete_copies(node: &Node, partition: Partition) -> Result<(), Sto
         node.store.write(batch)?;
     }
     Ok(())
+}
+
+/// The caller holds the partition's lock.
+fn may_hold_copies(node: &Node, partition: Partition) -> bool {
+    let index = &node.takeover.approval_copies.0;
+    if let Some(is_possible) = index.lock().get(&partition) {
+        return *is_possible;
+    }
+    let is_empty = |peer| scan_copies(node, peer, partition).is_ok_and(|rows| rows.is_empty());
+    let is_possible = !node.operator.iter_peers().all(is_empty);
+    index.lock().insert(partition, is_possible);
+    is_possible
 }
 
 fn scan_copies(

@@ -47,6 +47,7 @@ use crate::shares;
 pub(super) struct State {
     takeovers: pass::Takeovers,
     approval_repair: approval_repair::ApprovalRepair,
+    approval_copies: approval_copies::CopyIndex,
     attempt_copies: attempts::Copies,
     predecessors: succession::Predecessors,
     detection_times: damage::DetectionTimes,
@@ -70,6 +71,7 @@ impl State {
         Ok(Self {
             takeovers: pass::Takeovers::default(),
             approval_repair: approval_repair::ApprovalRepair::default(),
+            approval_copies: approval_copies::CopyIndex::default(),
             attempt_copies: attempts::Copies::default(),
             predecessors: succession::Predecessors::load(parameters)?,
             detection_times: damage::DetectionTimes::default(),
