@@ -278,6 +278,18 @@ fn approval_survives_many_changes_and_a_rebuild() {
     assert_eq!(fixture.reset_password(), "ok");
 }
 
+/// A write makes each node note that the partition holds no copy.
+#[test]
+fn approval_after_a_change_survives_many_changes_and_a_rebuild() {
+    let simulation = start_with_account(9);
+    let fixture = Fixture { code: simulation.scheduler.sample(RecoveryCode::generate), simulation };
+    fixture.change_password(1);
+    (1..=3).for_each(|it| fixture.approve_reset(it, 60 * MINUTE).expect("the node serves"));
+    fixture.change_password(MAX_RECENT_WRITES + 1);
+    fixture.rebuild_operator(1);
+    assert_eq!(fixture.reset_password(), "ok");
+}
+
 #[test]
 fn resharding_keeps_the_unconfirmed_withdrawal_of_a_node_that_has_missed_many_changes() {
     let fixture @ Fixture { simulation, .. } = &Fixture::new(20);
