@@ -120,9 +120,12 @@ impl ProvedLogin {
         let (statement, signature) = signed_statement?;
         let AccountFields { wrapped_device_key, key_epochs, argon2_profile, .. } =
             handshake.fields.ok_or(Refusal::InvalidProof)?;
-        let refresh_interval = match is_outdated(cluster, argon2_profile, &key_epochs) {
-            true => refresh::count_login(node),
-            false => 1,
+        let refresh_interval = match handshake.purpose {
+            Purpose::Session { .. } if is_outdated(cluster, argon2_profile, &key_epochs) => {
+                refresh::count_login(node)
+            }
+            // No refresh follows a write's login, and that of a refresh is no further demand.
+            _ => 1,
         };
         let Handshake { account, key, timestamp, .. } = &**handshake;
         let payload = FinishPayload {

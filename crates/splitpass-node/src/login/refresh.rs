@@ -19,7 +19,7 @@ const TOLERANCE_FACTOR: u32 = 2;
 /// logins, and for the kernel's network stack.
 const TARGET_UTILIZATION: f64 = 0.6;
 /// About twice the CPU time of a refresh, so that each adjustment closes half of the gap.
-const STEP_COST: Duration = Duration::from_millis(4);
+const STEP_COST: Duration = Duration::from_millis(2);
 
 /// Counts the logins with an outdated credential, and sets the rate of their refreshes.
 #[derive(Default)]
@@ -116,7 +116,7 @@ mod tests {
     use super::*;
 
     const LOGIN_COST: Duration = Duration::from_micros(130);
-    const REFRESH_COST: Duration = Duration::from_millis(2);
+    const REFRESH_COST: Duration = Duration::from_millis(1);
 
     /// Runs a node with four workers for `duration_s`, and returns the last second's refreshes.
     fn run_logins(counts: &mut Counts, login_rate: u32, has_backlog: bool, duration_s: u32) -> u32 {
@@ -139,8 +139,8 @@ mod tests {
     fn refreshes_use_the_capacity_that_logins_leave() {
         let counts = &mut Counts::default();
         assert_eq!(run_logins(counts, 800, false, 5), 800);
-        assert!((700..=1000).contains(&run_logins(counts, 5000, false, 10)));
-        assert!((180..=270).contains(&run_logins(counts, 15_000, false, 10)));
+        assert!((1400..=2000).contains(&run_logins(counts, 5000, false, 10)));
+        assert!((360..=540).contains(&run_logins(counts, 15_000, false, 10)));
         assert_eq!(run_logins(counts, 25_000, false, 5), MIN_REFRESH_RATE);
     }
 
@@ -148,7 +148,7 @@ mod tests {
     fn backlog_lowers_the_rate_although_the_process_gets_little_cpu_time() {
         let counts = &mut Counts::default();
         run_logins(counts, 5000, false, 10);
-        assert!(run_logins(counts, 5000, true, 6) <= 130);
+        assert!(run_logins(counts, 5000, true, 7) <= 130);
     }
 
     #[test]

@@ -46,3 +46,28 @@ fn node_serves_a_limited_share_of_refreshes_at_a_high_login_rate() {
     let limited_count = count_limited_starts();
     assert!((140..180).contains(&limited_count), "{limited_count} of {START_COUNT}");
 }
+
+/// The login inside a refresh has an outdated credential too, and must not count as a demand for one.
+#[test]
+fn every_login_refreshes_below_the_minimum_rate() {
+    const LOGIN_RATE: u32 = 80;
+    let fixture = Fixture::new(2);
+    let usernames: Vec<_> = (0..2 * LOGIN_RATE).map(|index| format!("user{index}")).collect();
+    let registrations =
+        usernames.iter().map(|it| fixture.client.register(it, PASSWORD, Default::default()));
+    fixture.block_on(try_join_all(registrations)).expect("sign-up is open");
+    fixture.simulation.rotate_keys();
+    let client = fixture.simulation.create_client();
+    let count_adopted = || {
+        fixture.sleep(5 * SECOND);
+        fixture.simulation.get_node(ALL[0].into()).get_repair_statistics().adopted_count
+    };
+    let initial_count = count_adopted();
+    let log_in = async |(index, username): (u32, &String)| {
+        fixture.simulation.sleep(index * SECOND / LOGIN_RATE).await;
+        client.login(username, PASSWORD, &Default::default(), Default::default()).await
+    };
+    let logins = (0..).zip(&usernames).map(log_in);
+    fixture.block_on(try_join_all(logins)).expect("the password is correct");
+    assert_eq!(count_adopted() - initial_count, usernames.len() as u64);
+}
