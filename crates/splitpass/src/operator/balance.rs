@@ -49,6 +49,9 @@ pub struct BalanceArguments {
     #[arg(default_value_t = (Policy::default().max_utilization * 100.0).round() as u8)]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=100))]
     max_utilization: u8,
+    /// Exit when standard input ends, so that a child process never outlives its parent
+    #[arg(long, hide = true)]
+    stop_at_end_of_input: bool,
 }
 
 struct PeerPorts(PeerClient);
@@ -61,6 +64,9 @@ struct Printed {
 }
 
 pub(super) async fn balance(path: &Path, arguments: BalanceArguments) -> Result<()> {
+    if arguments.stop_at_end_of_input {
+        splitpass_setup::terminate_at_end_of_input();
+    }
     let directory = OperatorDirectory::open(path)?;
     let (operator, cluster) = (directory.get_operator(), directory.get_cluster());
     let mut ports = PeerPorts(create_client(&directory, cluster)?);

@@ -4,6 +4,7 @@
 //! same `run` command, which finds the host's role by its name. The hosts exchange only their arrival
 //! at each [`Phase`]. Each writes one [`HostRecord`], which [`crate::table`] reads.
 
+mod balancer;
 mod barrier;
 mod database;
 mod fault;
@@ -17,6 +18,7 @@ pub mod run;
 mod series;
 mod server;
 
+pub use self::balancer::BalancerLine;
 pub use self::barrier::Phase;
 pub(crate) use self::fault::parse_seconds;
 pub use self::fault::{Fault, FaultKind};

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use splitpass_crypto::compute_digest;
 
-use super::{Fault, Host, Phase, Role, TimeSeries};
+use super::{BalancerLine, Fault, Host, Phase, Role, TimeSeries};
 use crate::load::Workload;
 use crate::report::{Report, load_json, save_json};
 
@@ -49,6 +49,9 @@ pub struct HostRecord {
     pub metrics: TimeSeries,
     /// A generator's results.
     pub report: Option<Report>,
+    /// The output of the balancers that ran on it.
+    #[serde(default)]
+    pub balancer_lines: Vec<BalancerLine>,
     /// Why the host did not end the run normally.
     pub error: Option<String>,
 }
@@ -83,6 +86,7 @@ impl HostRecord {
             machine: TimeSeries::default(),
             metrics: TimeSeries::default(),
             report: None,
+            balancer_lines: Vec::new(),
             error: None,
         }
     }

@@ -17,8 +17,9 @@ pub(super) struct AccountRanges {
 impl AccountRanges {
     pub(super) fn new(cluster: &Cluster) -> Self {
         let partition_count = cluster.get_settings().partition_count;
-        let list_owners =
-            |index| OperatorIndex::ALL.map(|it| cluster.get_owner(it, Partition(index)).id);
+        // Every generator must find the same ranges, whichever placements it has seen.
+        let maps = OperatorIndex::ALL.map(|it| cluster.get_operator(it).get_base_shard_map());
+        let list_owners = |index| maps.map(|map| map.get_owner(Partition(index)));
         let starts = (0..partition_count).dedup_by(|a, b| list_owners(*a) == list_owners(*b));
         let starts = starts.collect_vec();
         let step = starts.len().div_ceil(MAX_RANGE_COUNT);

@@ -3,6 +3,7 @@
 mod logins;
 mod machines;
 mod markdown;
+mod moves;
 mod recovery;
 
 use std::ops::Range;
@@ -77,6 +78,7 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
     }
     print!("{}", logins::format_tables(&records, arguments.target_p99_ms));
     print!("{}", recovery::format_rebuilds(&records));
+    print!("{}", moves::format_moves(&records));
     println!("\n## All operations\n\n```\n{summary}```");
     print!("{}", machines::format_tables(&records, seconds, arguments.slowest, arguments.metrics));
     Ok(summary.get_exit_code())
