@@ -4,6 +4,7 @@
 //! in-memory network and in-memory disks. Everything derives from one seed, so a failure repeats.
 
 pub mod attack;
+pub mod balancer;
 mod carriers;
 mod clock;
 pub mod dealing;

@@ -8,7 +8,7 @@ use itertools::Itertools as _;
 use rayon::prelude::*;
 use splitpass_history::{Excuse, check_without};
 use splitpass_sim::attack::run_attack;
-use splitpass_sim::scenario::{run_ingress_scenario, run_scenario};
+use splitpass_sim::scenario::{run_balancing_scenario, run_ingress_scenario, run_scenario};
 
 /// Runs random fault scenarios and checks each history against the promises.
 #[derive(Parser)]
@@ -25,6 +25,9 @@ struct Arguments {
     /// Adds forged hints in datagrams and exhausted rate limits to the random faults.
     #[arg(long, conflicts_with = "attacks")]
     ingress_faults: bool,
+    /// Adds balancers, and slow and dead nodes, to the random faults.
+    #[arg(long, conflicts_with_all = ["attacks", "ingress_faults"])]
+    balancers: bool,
     /// Prints each scenario's faults and operations.
     #[arg(long)]
     verbose: bool,
@@ -54,6 +57,7 @@ fn run_seed(arguments: &Arguments, seed: u64) -> Counts {
     let run = match arguments {
         Arguments { attacks: true, .. } => run_attack,
         Arguments { ingress_faults: true, .. } => run_ingress_scenario,
+        Arguments { balancers: true, .. } => run_balancing_scenario,
         _ => run_scenario,
     };
     // The panic's message and the seed are already on standard error.

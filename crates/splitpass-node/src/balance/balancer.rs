@@ -11,6 +11,9 @@ use splitpass_protocol::{NodeId, OperatorIndex, Partition};
 
 use super::{MoveSurvey, NodeReport, Obstacle, Plan, Policy, Reason, plan_moves};
 
+/// The pause between two rounds.
+pub const ROUND_INTERVAL: Duration = Duration::from_secs(2);
+
 /// Requests to the operator's own nodes. Each returns `None` if it fails.
 pub trait Administrator {
     /// Calls [`crate::Node::build_report`].

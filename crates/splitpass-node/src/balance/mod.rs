@@ -11,7 +11,7 @@ mod survey;
 #[cfg(test)]
 mod tests;
 
-pub use self::balancer::{Administrator, Balancer};
+pub use self::balancer::{Administrator, Balancer, ROUND_INTERVAL};
 pub(crate) use self::monitor::LoadMonitor;
 pub use self::monitor::{LoadHistory, LoadSample, SAMPLE_INTERVAL};
 pub use self::plan::{Move, Obstacle, Plan, Policy, Reason, plan_moves};

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use splitpass_node::balance::{
-    Administrator, Balancer, MoveSurvey, NodeReport, Obstacle, Plan, Policy,
+    Administrator, Balancer, MoveSurvey, NodeReport, Obstacle, Plan, Policy, ROUND_INTERVAL,
 };
 use splitpass_protocol::cluster::{Cluster, ClusterDocument, NodeAddress};
 use splitpass_protocol::{NodeId, Partition};
@@ -18,7 +18,6 @@ use splitpass_setup::OperatorDirectory;
 use super::session::create_client;
 use crate::probe::Unavailable;
 
-const ROUND_INTERVAL: Duration = Duration::from_secs(2);
 /// A paused node must not delay a round for longer.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a single run waits for the nodes without a change in its plan.

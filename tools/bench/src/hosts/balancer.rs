@@ -44,7 +44,11 @@ pub(super) struct BalancerProcess {
 }
 
 /// Reshards this generator's operators, if the arguments say so.
-pub(super) fn undo_moves(participant: &Participant, arguments: &Arguments, shard: Shard) -> Result<()> {
+pub(super) fn undo_moves(
+    participant: &Participant,
+    arguments: &Arguments,
+    shard: Shard,
+) -> Result<()> {
     for operator in list_operators(shard).filter(|_| arguments.balance.reshard) {
         let output = build_command(participant, arguments, operator)?.arg("reshard").output()?;
         let message = String::from_utf8_lossy(&output.stderr);
@@ -97,6 +101,8 @@ fn build_command(
     operator: OperatorIndex,
 ) -> Result<Command> {
     let mut command = Command::new(arguments.find_program()?);
-    command.args(["operator", "--dir"]).arg(participant.cluster_directory.get_operator_path(operator));
+    command
+        .args(["operator", "--dir"])
+        .arg(participant.cluster_directory.get_operator_path(operator));
     Ok(command)
 }

@@ -11,7 +11,8 @@ const MIN_SHED_FRACTION: f64 = 0.01;
 
 /// Returns the balancers' output, and a row for each node whose partitions changed or that shed.
 pub(super) fn format_moves(records: &RunRecords) -> String {
-    let format_time = |time_ms: u64| format_number((time_ms as f64 - records.start_time_ms as f64) / 1e3);
+    let format_time =
+        |time_ms: u64| format_number((time_ms as f64 - records.start_time_ms as f64) / 1e3);
     let lines = records.records.iter().flat_map(|record| &record.balancer_lines);
     let line_rows: Vec<_> = (lines.sorted_by_key(|line| line.time_ms))
         .map(|line| vec![format_time(line.time_ms), line.operator.to_string(), line.text.clone()])
@@ -27,7 +28,8 @@ pub(super) fn format_moves(records: &RunRecords) -> String {
         let is_shedding = |second: &usize| {
             let period_ms = records.convert_to_unix_ms(&(*second..second + 1));
             let get_rate = |result: &str| {
-                let is_selected = |name: &str| name.starts_with("packets_total") && name.contains(result);
+                let is_selected =
+                    |name: &str| name.starts_with("packets_total") && name.contains(result);
                 record.metrics.compute_rate(&period_ms, is_selected)
             };
             get_rate("\"shed\"") + get_rate("\"stale\"") > MIN_SHED_FRACTION * get_rate("")
@@ -47,8 +49,11 @@ pub(super) fn format_moves(records: &RunRecords) -> String {
         })
     };
     let nodes = records.records.iter().filter(|record| matches!(record.host.role, Role::Node(_)));
-    let node_columns =
-        "Host | Partitions served | Changed in the seconds | Seconds of shedding | The last of those";
+    let node_columns = "Host | Partitions served | Changed in the seconds | Seconds of shedding | The last of those";
     format_section("Balancers", "Second | Operator | Output", &line_rows)
-        + &format_section("Moved partitions", node_columns, &nodes.filter_map(build_row).collect_vec())
+        + &format_section(
+            "Moved partitions",
+            node_columns,
+            &nodes.filter_map(build_row).collect_vec(),
+        )
 }

@@ -15,10 +15,10 @@ use crate::{DiskImage, Host, NetworkConditions, NodeName};
 /// A rebuild needs three intact peers, and the median time needs three correct clocks.
 const MAX_CONCURRENT_COUNT: usize = 2;
 /// How long a node may take to become ready. It includes waiting for other faults to end.
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(150);
+pub(super) const RECOVERY_TIMEOUT: Duration = Duration::from_secs(150);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Fault {
+pub(super) enum Fault {
     PowerLoss,
     PowerLossOfAll,
     Pause,
@@ -170,7 +170,7 @@ impl Scenario {
     }
 
     /// Returns whether the promises still apply if `fault` joins the current ones.
-    fn is_within_fault_model(&self, fault: Fault) -> bool {
+    pub(super) fn is_within_fault_model(&self, fault: Fault) -> bool {
         let lost_disk_count = self.lost_disk_count.get();
         let takeover_count = lost_disk_count + self.resharding_count.get();
         let is_within_limit = match fault {

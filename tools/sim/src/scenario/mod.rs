@@ -1,5 +1,6 @@
 //! One random run: clients and guessers under random faults, checked against the promises.
 
+mod balancing;
 mod clients;
 mod documents;
 mod faults;
@@ -14,7 +15,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::{join, join_all, join3};
+use futures::future::{OptionFuture, join_all, join3};
 use rand::RngExt as _;
 use rand::distr::uniform::{SampleRange, SampleUniform};
 use rand::seq::{IndexedRandom as _, SliceRandom as _};
@@ -56,6 +57,13 @@ pub struct ScenarioResult {
     pub ingress_counts: IngressCounts,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Family {
+    Basic,
+    Ingress,
+    Balancing,
+}
+
 struct Scenario {
     simulation: Simulation,
     workload: Workload,
@@ -86,24 +94,29 @@ struct Scenario {
 ///
 /// If a node panics, does not recover from a fault, or leaves a write undecided.
 pub fn run_scenario(seed: u64) -> ScenarioResult {
-    run_with_faults(seed, false)
+    run_with_faults(seed, Family::Basic)
 }
 
 /// As [`run_scenario`], with forged hints in datagrams and with exhausted rate limits.
 pub fn run_ingress_scenario(seed: u64) -> ScenarioResult {
-    run_with_faults(seed, true)
+    run_with_faults(seed, Family::Ingress)
 }
 
-fn run_with_faults(seed: u64, has_ingress_faults: bool) -> ScenarioResult {
+/// As [`run_scenario`], with two or three nodes per operator, balancers, and slow and dead nodes.
+pub fn run_balancing_scenario(seed: u64) -> ScenarioResult {
+    run_with_faults(seed, Family::Balancing)
+}
+
+fn run_with_faults(seed: u64, family: Family) -> ScenarioResult {
     Backend::get_fastest().run_with(|| {
-        let mut scenario = Scenario::new(seed);
+        let mut scenario = Scenario::new(seed, family);
         scenario.conditions = scenario.sample_packet_faults();
-        if has_ingress_faults {
+        if family == Family::Ingress {
             scenario.start_ingress_faults();
         }
         scenario.simulation.network.set_conditions(scenario.conditions);
         scenario.sample_equivocation();
-        scenario.simulation.block_on(scenario.run());
+        scenario.simulation.block_on(scenario.run(family));
         let mut history = History::new(scenario.simulation.get_cluster().get_settings(), None);
         history.parameters.malicious_count = scenario.malicious_operators.len() as u8;
         history.parameters.replay_route = scenario.replay_route;
@@ -118,7 +131,7 @@ fn run_with_faults(seed: u64, has_ingress_faults: bool) -> ScenarioResult {
 }
 
 impl Scenario {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, family: Family) -> Self {
         let scheduler = crate::Scheduler::new(!seed);
         let mut config = SimulationConfig::default();
         let behaviors = scheduler.sample(|rng| {
@@ -126,9 +139,15 @@ impl Scenario {
             config.settings.guess_window_s = *[36, 60].choose(rng).expect("not empty");
             config.node_counts =
                 [(); OPERATOR_COUNT].map(|()| if rng.random_bool(0.15) { 2 } else { 1 });
+            if family == Family::Balancing {
+                config.settings.partition_count = 6;
+                config.node_counts = config.node_counts.map(|_| rng.random_range(2..=3));
+            }
             let mut operators = OperatorIndex::ALL.to_vec();
             operators.shuffle(rng);
             operators.truncate(*[0, 0, 0, 0, 0, 0, 1, 2, 2].choose(rng).expect("not empty"));
+            // No takeover beside a malicious operator is within the scenarios' fault model.
+            operators.retain(|_| family != Family::Balancing);
             // Together with one stale operator, old versions are a stated limit of the protocol.
             let mut behaviors = Behavior::list_all();
             behaviors.retain(|behavior| *behavior != Behavior::OldVersion);
@@ -138,7 +157,7 @@ impl Scenario {
         });
         let operators: Vec<_> = behaviors.keys().copied().collect();
         let mut active_duration = GUESSING_DURATION;
-        if scheduler.sample_bool(LONG_SCENARIO_PROBABILITY) {
+        if scheduler.sample_bool(LONG_SCENARIO_PROBABILITY) || family == Family::Balancing {
             active_duration += config.settings.get_attempt_lifetime() + POST_EXPIRY_DURATION;
         }
         let mut events = vec![format!(
@@ -187,9 +206,13 @@ impl Scenario {
         }
     }
 
-    async fn run(&self) {
+    async fn run(&self, family: Family) {
         let fault_loops = join_all((0..self.sample_range(1..=4)).map(|_| self.run_faults()));
-        join(fault_loops, join3(self.run_clients(), self.run_thief(), self.run_provider())).await;
+        let balancing = OptionFuture::from(
+            (family == Family::Balancing).then(|| Box::pin(self.run_balancing())),
+        );
+        let users = join3(self.run_clients(), self.run_thief(), self.run_provider());
+        join3(fault_loops, users, balancing).await;
         self.simulation.sleep(SETTLING_DURATION).await;
         let names = self.simulation.list_nodes();
         for name in names.iter().filter(|name| !self.malicious_operators.contains(&name.operator)) {
