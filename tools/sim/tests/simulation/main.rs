@@ -1,6 +1,7 @@
 //! Tests of the production nodes and clients in the deterministic simulator, by topic.
 
 mod attacks;
+mod balancing;
 mod client;
 mod formats;
 mod harness;
