@@ -4,7 +4,6 @@
 //! same `run` command, which finds the host's role by its name. The hosts exchange only their arrival
 //! at each [`Phase`]. Each writes one [`HostRecord`], which [`crate::table`] reads.
 
-mod balancer;
 mod barrier;
 mod database;
 mod fault;
@@ -18,12 +17,11 @@ pub mod run;
 mod series;
 mod server;
 
-pub use self::balancer::BalancerLine;
 pub use self::barrier::Phase;
 pub(crate) use self::fault::parse_seconds;
 pub use self::fault::{Fault, FaultKind};
 pub use self::plan::{Host, Role};
-pub use self::record::{HostRecord, RunDescription};
+pub use self::record::{BalancerLine, HostRecord, RunDescription};
 pub use self::series::TimeSeries;
 
 use std::time::{Duration, SystemTime};

@@ -7,8 +7,9 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use splitpass_crypto::compute_digest;
+use splitpass_protocol::OperatorIndex;
 
-use super::{BalancerLine, Fault, Host, Phase, Role, TimeSeries};
+use super::{Fault, Host, Phase, Role, TimeSeries};
 use crate::load::Workload;
 use crate::report::{Report, load_json, save_json};
 
@@ -54,6 +55,17 @@ pub struct HostRecord {
     pub balancer_lines: Vec<BalancerLine>,
     /// Why the host did not end the run normally.
     pub error: Option<String>,
+}
+
+/// One line that a balancer printed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BalancerLine {
+    /// The Unix time.
+    pub time_ms: u64,
+    /// The balancer's operator.
+    pub operator: OperatorIndex,
+    /// The line.
+    pub text: String,
 }
 
 impl RunDescription {
