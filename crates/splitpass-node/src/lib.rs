@@ -94,6 +94,8 @@ pub struct Node {
     store: Arc<dyn Store>,
     environment: Arc<dyn Environment>,
     is_backlogged: AtomicBool,
+    /// When the last task that has yielded to a backlog resumes.
+    last_slice_time: parking_lot::Mutex<std::time::Duration>,
     load_monitor: parking_lot::Mutex<balance::LoadMonitor>,
     pending_resets: pending_resets::PendingResets,
     ticket_caps: tickets::Caps,
@@ -130,6 +132,7 @@ impl Node {
             records: records::State::load(&parameters)?,
             repair: repair::State::load(&parameters)?,
             is_backlogged: AtomicBool::new(false),
+            last_slice_time: Default::default(),
             write_halves: Default::default(),
             load_monitor: Default::default(),
             shares: Default::default(),

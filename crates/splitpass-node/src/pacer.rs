@@ -18,6 +18,8 @@ const SLICE_COST: usize = 2048;
 const PAUSE: Duration = Duration::from_millis(1);
 /// The pause between two slices of bulk work while clients' requests wait.
 const BACKLOG_PAUSE: Duration = Duration::from_millis(20);
+/// The least time between the slices of any two tasks meanwhile, however many pages are in progress.
+const BACKLOG_SLICE_INTERVAL: Duration = Duration::from_millis(4);
 
 /// Counts a task's work. It does not read a clock, so that simulations stay deterministic.
 pub(crate) struct Pacer<'a> {
@@ -61,10 +63,16 @@ impl Node {
 
     /// Ends a slice of bulk work, which takes up to about 2 ms.
     pub(crate) async fn yield_to_logins(&self) {
-        match self.is_backlogged.load(Relaxed) {
-            true => self.environment.sleep(BACKLOG_PAUSE).await,
-            false => yield_to_scheduler().await,
+        if !self.is_backlogged.load(Relaxed) {
+            return yield_to_scheduler().await;
         }
+        let now = self.environment.get_monotonic_time();
+        let resume_time = {
+            let mut last_time = self.last_slice_time.lock();
+            *last_time = (*last_time + BACKLOG_SLICE_INTERVAL).max(now + BACKLOG_PAUSE);
+            *last_time
+        };
+        self.environment.sleep(resume_time - now).await;
     }
 }
 

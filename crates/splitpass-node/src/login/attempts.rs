@@ -231,6 +231,11 @@ impl Entry {
         matches!(self.class, EntryClass::Ticketless(_)) && self.is_unproved()
     }
 
+    /// Returns whether the two count alike and for equally long.
+    pub(super) fn is_equivalent(&self, other: &Self) -> bool {
+        *self == Self { is_renewed: self.is_renewed, ..*other }
+    }
+
     /// Returns the end of the entry's lifetime on the aging clock.
     pub(super) fn get_expiry(&self) -> Duration {
         Duration::from_millis(self.expiry_ms)
@@ -266,13 +271,30 @@ impl AttemptLog {
         node: &Node,
         account: &AccountId,
     ) -> Result<LogPosition, StoreError> {
-        let (key, value) = (account.0.to_vec(), (!self.is_empty()).then(|| self.0.encode_value()));
-        let position =
-            node.store.write(WriteBatch(vec![Mutation { table: Table::Attempts, key, value }]))?;
-        let old_expiries = std::mem::replace(&mut self.1, Expiries::new(&self.0.entries));
-        let limits = Limits::new(node.get_cluster().get_settings());
-        node.login.counters.gauges.record_write(account, &old_expiries, &self.1, &limits);
+        let position = node.store.write(WriteBatch(vec![self.build_mutation(account)]))?;
+        self.update_gauges(node, account, &Limits::new(node.get_cluster().get_settings()));
         Ok(position)
+    }
+
+    /// As [`Self::store`] for each of `logs`, in one batch.
+    pub(super) fn store_all(node: &Node, logs: Vec<(AccountId, Self)>) -> Result<(), StoreError> {
+        if !logs.is_empty() {
+            let mutations = logs.iter().map(|(account, log)| log.build_mutation(account));
+            node.store.write(WriteBatch(mutations.collect()))?;
+        }
+        let limits = Limits::new(node.get_cluster().get_settings());
+        logs.into_iter().for_each(|(account, mut log)| log.update_gauges(node, &account, &limits));
+        Ok(())
+    }
+
+    fn build_mutation(&self, account: &AccountId) -> Mutation {
+        let value = (!self.is_empty()).then(|| self.0.encode_value());
+        Mutation { table: Table::Attempts, key: account.0.to_vec(), value }
+    }
+
+    fn update_gauges(&mut self, node: &Node, account: &AccountId, limits: &Limits) {
+        let old_expiries = std::mem::replace(&mut self.1, Expiries::new(&self.0.entries));
+        node.login.counters.gauges.record_write(account, &old_expiries, &self.1, limits);
     }
 
     pub(super) fn get_entries(&self) -> &[Entry] {

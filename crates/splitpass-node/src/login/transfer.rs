@@ -75,38 +75,41 @@ pub(crate) fn export_attempts(
     Ok(logs.into_iter().map(export_log).collect())
 }
 
-/// Adds an untrusted peer's attempts to this node's. The partition is not being served.
+/// Adds an untrusted peer's attempts to this node's. The accounts are distinct and in one partition,
+/// which is not being served.
 pub(crate) fn import_attempts(node: &Node, attempts: Vec<ExportedAttempts>) -> Result<(), Refusal> {
     let cluster = node.get_cluster();
     let (limits, document) = (Limits::new(cluster.get_settings()), cluster.get_document());
     let max_guess_limit = document.iter_settings().map(|it| it.guess_limit).fold(0, u32::max);
     let max_length = MAX_LENGTH_FACTOR * max_guess_limit as usize;
+    let Some(first) = attempts.iter().find(|row| row.has_entries()) else { return Ok(()) };
+    let _guard = node.lock_account(&first.account);
+    // A suspension that the peers have yet to confirm would age the imported entries.
+    node.get_trusted_time()?;
+    let (stamp, mut changed_logs) = (node.get_aging_stamp(), Vec::new());
     for ExportedAttempts { account, entries } in attempts {
-        if entries.is_empty() {
-            continue;
-        }
-        let _guard = node.lock_account(&account);
-        // A suspension that the peers have yet to confirm would age the imported entries.
-        node.get_trusted_time()?;
-        let stamp = node.get_aging_stamp();
-        let mut log = AttemptLog::load(node, &account)?;
+        let (mut log, mut is_changed) = (AttemptLog::load(node, &account)?, false);
         let is_covered = |key, version| confirmation::is_covered(node, &account, key, version);
         for (imported, class) in apply_markers(entries, max_length, document.settings_updates.len())
         {
             let remaining = Duration::from_millis(imported.remaining_ms);
             let expiry = stamp + remaining.min(limits.attempt_lifetime);
-            let previous_key = log.find_entry(&imported.key.attempt).map(|entry| entry.key);
+            let previous = log.find_entry(&imported.key.attempt).copied();
             let entry = log.record(imported.key, class, imported.proof, expiry, is_covered);
-            let is_new = previous_key != Some(entry.key);
+            // Each source repeats most entries of the others.
+            is_changed |= previous.is_none_or(|previous| !previous.is_equivalent(&entry));
+            let is_new = previous.is_none_or(|previous| previous.key != entry.key);
             // The peer has already asked about older entries itself.
             if is_new && entry.get_age(&limits, stamp) <= super::CONFIRMED_LIFETIME {
                 peer_check::schedule(node, entry.key.to_confirmation(account));
             }
         }
-        log.truncate(max_length);
-        log.store(node, &account)?;
+        if is_changed {
+            log.truncate(max_length);
+            changed_logs.push((account, log));
+        }
     }
-    Ok(())
+    Ok(AttemptLog::store_all(node, changed_logs)?)
 }
 
 /// Deletes those of the first `limit` rows in `accounts` that `is_selected` accepts. Their partition

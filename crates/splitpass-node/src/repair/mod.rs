@@ -17,7 +17,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use splitpass_protocol::encoding::read_bounded_vec;
-use splitpass_protocol::statement::OperatorSignature;
+use splitpass_protocol::statement::{Certified, OperatorSignature};
 use splitpass_protocol::store::StoreError;
 use splitpass_protocol::{AccountId, NodeId, OperatorIndex};
 
@@ -83,6 +83,8 @@ pub enum PeerRequest {
         /// The last account of the previous page.
         after: Option<AccountId>,
     },
+    /// As [`Self::Offer`], with three operators' attestation of the records.
+    OfferAttested(#[borsh(deserialize_with = "read_records")] Vec<Record>, Certified<Attestation>),
 }
 
 /// The answer to a [`PeerRequest`].
@@ -118,6 +120,8 @@ pub enum PeerResponse {
 pub struct RepairStatistics {
     /// Records, tombstones included.
     pub record_count: u64,
+    /// The sum of their versions, plus one for each 65,536 aborts. It is lower at an operator that has missed writes.
+    pub version_sum: u64,
     /// Registered accounts by the epoch of the HPKE key that this operator's share is sealed to.
     pub account_counts_by_key_epoch: BTreeMap<u32, u64>,
     /// Registered accounts whose share this operator lacks, because it is missing or invalid.
@@ -188,8 +192,10 @@ impl Node {
     pub fn get_repair_statistics(&self) -> RepairStatistics {
         let ranges = self.list_served_ranges();
         let (index, counters) = (&self.records.index, &self.repair.counters);
+        let summary = index.summarize_ranges(&ranges);
         let mut statistics = RepairStatistics {
-            record_count: index.summarize_ranges(&ranges).record_count,
+            record_count: summary.record_count,
+            version_sum: summary.progress >> 16,
             adopted_count: self.records.counters.adopted_count.load(Ordering::Relaxed),
             attested_count: self.records.counters.attested_count.load(Ordering::Relaxed),
             fetched_count: counters.fetched_count.load(Ordering::Relaxed),

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
+use splitpass_crypto::Digest;
 use splitpass_protocol::message::Refusal;
+use splitpass_protocol::statement::Certified;
 use splitpass_protocol::store::{StoreError, Table};
 use splitpass_protocol::{AccountId, OperatorIndex, Partition};
 
@@ -10,6 +12,7 @@ use super::{MAX_RECORDS_PER_MESSAGE, PeerRequest, PeerResponse};
 use crate::Node;
 use crate::ownership::SourceRule;
 use crate::records::adoption::adopt_in_chunks;
+use crate::records::signatures::{check_distinct_signers, verify_signature};
 use crate::records::storage::RecordRow;
 use crate::records::{
     Attestation, BucketRange, MAX_VERSIONS_PER_MESSAGE, Record, Source, feed, read_record,
@@ -25,15 +28,15 @@ pub(crate) async fn handle_peer_request(
 ) -> Result<PeerResponse, Refusal> {
     match request {
         PeerRequest::Announce(record) => {
-            adopt_offer(node, &[*record], Source::Live).await.map(PeerResponse::Adopted)
+            adopt_offer(node, &[*record], Source::Live, &[]).await.map(PeerResponse::Adopted)
         }
-        PeerRequest::Offer(records) => {
-            let adopted_count = adopt_offer(node, &records, Source::Bulk).await?;
-            if adopted_count > 0 {
-                *node.repair.last_offer_time.lock() = Some(node.environment.get_monotonic_time());
+        PeerRequest::Offer(records) => adopt_page(node, &records, &[]).await,
+        PeerRequest::OfferAttested(records, Certified { statement, signatures }) => {
+            check_distinct_signers(signatures.map(|signature| signature.operator))?;
+            for signature in &signatures {
+                verify_signature(node, &statement, signature.operator, signature)?;
             }
-            node.store.flush().await?;
-            Ok(PeerResponse::Adopted(adopted_count))
+            adopt_page(node, &records, &statement.0).await
         }
         PeerRequest::GetNewerRecord { account, held } => {
             let read_time = node.environment.get_monotonic_time();
@@ -95,7 +98,26 @@ pub(crate) async fn handle_peer_request(
     }
 }
 
-async fn adopt_offer(node: &Node, records: &[Record], source: Source) -> Result<u32, Refusal> {
+/// Returns once the records of a preload are durable.
+async fn adopt_page(
+    node: &Node,
+    records: &[Record],
+    attested_digests: &[Digest],
+) -> Result<PeerResponse, Refusal> {
+    let adopted_count = adopt_offer(node, records, Source::Bulk, attested_digests).await?;
+    if adopted_count > 0 {
+        *node.repair.last_offer_time.lock() = Some(node.environment.get_monotonic_time());
+    }
+    node.store.flush().await?;
+    Ok(PeerResponse::Adopted(adopted_count))
+}
+
+async fn adopt_offer(
+    node: &Node,
+    records: &[Record],
+    source: Source,
+    attested_digests: &[Digest],
+) -> Result<u32, Refusal> {
     let cluster = node.get_cluster();
     for Record { account, .. } in records {
         // The next owner of a moving partition takes records too, so that its copy stays current.
@@ -103,7 +125,7 @@ async fn adopt_offer(node: &Node, records: &[Record], source: Source) -> Result<
             node.lock_account(account).check_serving()?;
         }
     }
-    Ok(adopt_in_chunks(node, records, source, &[]).await? as u32)
+    Ok(adopt_in_chunks(node, records, source, attested_digests).await? as u32)
 }
 
 pub(super) fn lock_and_read_record(node: &Node, account: &AccountId) -> Result<Record, StoreError> {

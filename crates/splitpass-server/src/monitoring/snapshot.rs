@@ -77,6 +77,7 @@ pub(super) fn register_snapshot(server: &Server, registry: &mut Registry) {
         ("throttled_accounts", "Real and unknown accounts at their guess limit", login.throttled_account_count),
         ("undecided_writes", "Paxos instances in progress", write.driven_instance_count),
         ("records", "Records, tombstones included", repair.record_count),
+        ("record_versions", "Sum of the versions of those records", repair.version_sum),
         ("unreadable_shares", "Accounts whose share is missing, or was dealt invalidly", repair.unreadable_share_count),
         ("missing_shares", "Accounts whose share this node has yet to recover", share_counts.missing_count),
         ("tolerated_missing_shares", "The missing shares that raise no alert, from node.toml", server.config.tolerated_missing_shares.unwrap_or(0)),

@@ -1,6 +1,7 @@
 //! Registration without Paxos: real credentials, certified with three operators' keys and offered to
 //! the nodes, which verify and adopt them as in a repair.
 
+use std::borrow::Cow;
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,13 +10,15 @@ use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
-use splitpass_node::records::{BucketRange, Record};
+use splitpass_node::records::{Attestation, BucketRange, Record};
+use splitpass_node::repair::PeerRequest::{Offer, OfferAttested};
 use splitpass_node::repair::{self, PeerResponse};
 use splitpass_node::{PeerRequest, PeerRequestClass};
 use splitpass_protocol::account::WriteValue;
 use splitpass_protocol::cluster::{Cluster, OperatorKeys};
 use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::message::Refusal;
+use splitpass_protocol::statement::Certified;
 use splitpass_protocol::{AccountId, OperatorIndex, Partition, THRESHOLD};
 use splitpass_server::PeerClient;
 use splitpass_setup::OperatorDirectory;
@@ -114,7 +117,11 @@ impl Loader {
                 self.keys.each_ref().map(|keys| keys.sign(&self.cluster, vote))
             })?)
         });
-        Ok(encode_request(repair::PeerRequest::Offer(records.collect::<Result<_>>()?)))
+        let records: Vec<_> = records.collect::<Result<_>>()?;
+        let statement = Attestation::from_records(&records);
+        let signatures = self.keys.each_ref().map(|keys| keys.sign(&self.cluster, &statement));
+        let attestation = Certified { statement, signatures };
+        Ok(encode_request(OfferAttested(records, attestation)))
     }
 }
 
@@ -194,18 +201,31 @@ impl OfferStream {
         let node = self.loader.cluster.get_owner(operator, partition);
         let peers = &self.peers[operator.to_offset()];
         let deadline = Instant::now() + RETRY_TIMEOUT;
+        let (mut request, mut first_error) = (Cow::Borrowed(request), None);
         loop {
             let call = peers.call(operator, node, PeerRequestClass::Bulk, request.to_vec());
-            let result = async {
-                let response = tokio::time::timeout(RETRY_TIMEOUT, call).await??;
-                anyhow::Ok(decode::<Result<PeerResponse, Refusal>>(&response)??)
-            };
+            let result =
+                async {
+                    let response = tokio::time::timeout(RETRY_TIMEOUT, call).await.with_context(|| {
+                    format!("no response within {RETRY_TIMEOUT:?}; its disk may be full or stalled")
+                })??;
+                    anyhow::Ok(decode::<Result<PeerResponse, Refusal>>(&response)??)
+                };
             match result.await {
-                Err(_) if Instant::now() < deadline => {
+                Err(error) if Instant::now() < deadline => {
+                    // A node of release 0.4.1 cannot decode an attested offer.
+                    if matches!(error.downcast_ref(), Some(Refusal::InvalidRequest(_)))
+                        && let Ok(PeerRequest::Repair(OfferAttested(records, _))) = decode(&request)
+                    {
+                        request = encode_request(Offer(records)).into();
+                        continue;
+                    }
+                    first_error.get_or_insert(error);
                     tokio::time::sleep(Duration::from_millis(500)).await;
                 }
                 result => {
                     let address = &node.peer_address;
+                    let result = result.map_err(|error| first_error.unwrap_or(error));
                     return result.with_context(|| format!("operator {operator} at {address}"));
                 }
             }

@@ -8,6 +8,7 @@ use futures::FutureExt;
 use splitpass_node::records::Attestation;
 use splitpass_node::repair::PeerResponse;
 use splitpass_protocol::encoding::{decode, encode, hash_with_domain};
+use splitpass_protocol::statement::Certified;
 use splitpass_sim::NetworkConditions;
 
 use super::*;
@@ -157,4 +158,22 @@ fn forged_certificate_needs_the_signing_keys_of_three_operators() {
     assert_eq!(count_adopted_forgeries([Some(1), Some(2), None]), 0);
     assert_eq!(count_adopted_forgeries([Some(1), Some(2), Some(2)]), 0);
     assert!(count_adopted_forgeries([Some(1), Some(2), Some(3)]) > 0);
+}
+
+#[test]
+fn attested_offer_needs_three_distinct_signers_and_covers_only_its_records() {
+    let fixture = Fixture::new(0);
+    let mut records = build_records(&fixture, 40);
+    // Only an attestation lets these records in.
+    records.iter_mut().for_each(|record| record.state.version += 1);
+    let offer = |attested: &[Record], signers: [u8; 3]| {
+        let statement = Attestation::from_records(attested);
+        let attestation = Certified { signatures: fixture.sign(signers, &statement), statement };
+        let request = repair::PeerRequest::OfferAttested(records.clone(), attestation);
+        (fixture.call_repair(5, request).is_ok(), get_statistics(&fixture, 5).attested_count)
+    };
+    assert_eq!(offer(&records, [1, 2, 2]), (false, 0));
+    assert_eq!(offer(&records[1..], [1, 2, 3]), (false, 0));
+    assert_eq!(offer(&records[..39], [1, 2, 3]), (false, 32));
+    assert_eq!(offer(&records, [1, 2, 3]), (true, 40));
 }
