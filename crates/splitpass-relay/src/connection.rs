@@ -17,12 +17,11 @@ use rustls::sign::SingleCertAndKey;
 use rustls::{CipherSuite, ServerConfig};
 use socket2::SockRef;
 use splitpass_server::service::{
-    ConnectionPermit, SourcePermit, accept_connection, contains_address, load_certified_key,
+    ConnectionPermit, SourcePermit, contains_address, load_certified_key,
 };
 use splitpass_server::{PublicCertificateConfig, ServerError};
 use tokio::io::{AsyncRead, AsyncReadExt as _, AsyncWrite, AsyncWriteExt as _};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::task::unconstrained;
+use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_rustls::TlsAcceptor;
 
@@ -42,13 +41,6 @@ const MAX_STREAM_COUNT: u32 = 100;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// What an HTTP/2 client can send before the relay reads it.
 const RECEIVE_WINDOW_BYTES: u32 = 64 << 10;
-/// In refused connections. A pass takes a few milliseconds, which bounds the delay of logins in progress.
-const MAX_PASS_COST: usize = 256;
-const HANDSHAKE_COST: usize = 64;
-/// Of each worker's listener. A worker serves these in about 200 ms, after which a client retransmits.
-pub(crate) const LISTEN_BACKLOG: i32 = 512;
-/// A backlog that lasts longer is an overload.
-const BURST_DURATION: Duration = Duration::from_millis(250);
 
 /// The requests of one connection.
 struct Activity {
@@ -80,45 +72,8 @@ pub(crate) fn load_tls_acceptor(
     Ok(TlsAcceptor::from(Arc::new(config)))
 }
 
-/// Serves the connections of `listener` on the calling worker.
-///
-/// Each pass through the run queue begins a few handshakes, so logins in progress come first. In an
-/// overload the kernel's queue fills, and the kernel drops further SYN packets. Accepting and resetting
-/// those connections would take most of the worker: see `journal/relay-overload.md`.
-pub(crate) async fn serve_clients(server: Arc<Server>, listener: TcpListener) {
-    loop {
-        let mut connection = Some(accept_connection(|| listener.accept()).await);
-        let (overload_time, mut cost) = (Instant::now() + BURST_DURATION, 0);
-        while let Some((stream, address)) = connection {
-            let address = address.ip().to_canonical();
-            match admit_connection(&server, address) {
-                Ok(permits) => {
-                    cost += HANDSHAKE_COST;
-                    let server = Arc::clone(&server);
-                    tokio::spawn(async move {
-                        serve_connection(&server, stream, address).await;
-                        drop(permits);
-                    });
-                }
-                Err(result) => {
-                    cost += 1;
-                    server.metrics.count_connection(result);
-                }
-            }
-            if Instant::now() > overload_time {
-                server.metrics.delayed_connections.inc();
-            }
-            if cost >= MAX_PASS_COST {
-                cost = 0;
-                tokio::task::yield_now().await;
-            }
-            connection = unconstrained(listener.accept()).now_or_never().and_then(Result::ok);
-        }
-    }
-}
-
 /// The error is the label of the refusal's metric.
-fn admit_connection(
+pub(crate) fn admit_connection(
     server: &Server,
     address: IpAddr,
 ) -> Result<(ConnectionPermit, Option<SourcePermit>), &'static str> {
@@ -133,7 +88,7 @@ fn admit_connection(
     Ok((server.connections.try_acquire().ok_or("too_many")?, source_permit))
 }
 
-async fn serve_connection(server: &Arc<Server>, mut stream: TcpStream, address: IpAddr) {
+pub(crate) async fn serve_connection(server: &Arc<Server>, mut stream: TcpStream, address: IpAddr) {
     let acceptor = server.tls.read().clone();
     let is_closed_by_client = match acceptor {
         None => {

@@ -9,6 +9,7 @@ mod connection;
 mod document;
 mod limits;
 mod link;
+mod listener;
 mod memory;
 mod metrics;
 mod relay;
@@ -16,6 +17,7 @@ mod request;
 mod response;
 mod round;
 mod server;
+mod threads;
 mod warnings;
 
 pub use self::config::{RelayConfig, RelayOptions};
