@@ -17,7 +17,6 @@ mod request;
 mod response;
 mod round;
 mod server;
-mod threads;
 mod warnings;
 
 pub use self::config::{RelayConfig, RelayOptions};

@@ -83,16 +83,16 @@ impl Backlog {
                 self.add_connection(connection);
             }
             let try_accept = || unconstrained(listener.accept()).now_or_never()?.ok();
-            for connection in std::iter::from_fn(try_accept).take(LISTEN_BACKLOG as usize + 1) {
-                self.add_connection(connection);
-            }
+            let connections = std::iter::from_fn(try_accept).take(LISTEN_BACKLOG as usize);
+            let count = connections.map(|it| self.add_connection(it)).count();
             let is_burst = self.start_time.elapsed() < BURST_DURATION;
             let max_length = if is_burst { LISTEN_BACKLOG as usize } else { MAX_OVERLOAD_LENGTH };
             if self.queue.len() >= max_length {
                 return;
             }
             self.begin_handshakes();
-            if !self.queue.is_empty() {
+            // Connections that exceed a limit leave the queue empty.
+            if !self.queue.is_empty() || count >= MAX_OVERLOAD_LENGTH {
                 yield_now().await;
             }
         }

@@ -14,11 +14,10 @@ use prometheus_client::registry::Registry;
 use splitpass_protocol::transport::RELAY_PATH;
 use splitpass_server::ServerError;
 use splitpass_server::service::{
-    ConnectionLimit, Monitored, Shutdown, bind_listener, bind_listeners,
+    ConnectionLimit, Executors, Monitored, Runtimes, Shutdown, bind_listener, bind_listeners,
     identify_source, install_diagnostic_log, reserve_client_descriptors, serve_monitoring,
 };
 use tokio::net::TcpListener;
-use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Notify;
 use tokio_rustls::TlsAcceptor;
@@ -28,7 +27,6 @@ use crate::listener::{LISTEN_BACKLOG, serve_clients};
 use crate::memory::MemoryLimits;
 use crate::metrics::ServerMetrics;
 use crate::request::RateLimited;
-use crate::threads::start_threads;
 use crate::warnings::{self, ProxyWarning, has_proxy_header};
 use crate::{Relay, RelayConfig, RelayOptions, ResponseBody};
 
@@ -54,22 +52,18 @@ pub fn run(config: &RelayConfig) -> Result<(), ServerError> {
     let _log_guard = install_diagnostic_log(&config.log)?;
     let worker_count = (config.worker_threads.or(std::thread::available_parallelism().ok()))
         .map_or(1, NonZeroUsize::get);
-    let workers = start_threads("worker", worker_count).map_err(ServerError::Runtime)?;
-    // With two threads, the verification of a `cluster.json` cannot delay the links' probes.
-    let mut builder = Builder::new_multi_thread();
-    let background = builder.worker_threads(2).thread_name("background").enable_all().build();
-    let background = background.map_err(ServerError::Runtime)?;
-    let result = background.block_on(serve_until_signal(config, &workers));
-    background.shutdown_background();
+    let runtimes = Runtimes::start(worker_count).map_err(ServerError::Runtime)?;
+    let result = runtimes.background.block_on(serve_until_signal(config, runtimes.get_executors()));
+    runtimes.stop();
     result
 }
 
-async fn serve_until_signal(config: &RelayConfig, workers: &[Handle]) -> Result<(), ServerError> {
+async fn serve_until_signal(config: &RelayConfig, executors: Executors) -> Result<(), ServerError> {
     let listen_for = |kind| signal(kind).map_err(ServerError::Runtime);
     let mut terminate = listen_for(SignalKind::terminate())?;
     let mut interrupt = listen_for(SignalKind::interrupt())?;
     let mut hangup = listen_for(SignalKind::hangup())?;
-    let server = Server::start(config, workers)?;
+    let server = Server::start(config, &executors)?;
     loop {
         tokio::select! {
             _ = terminate.recv() => break,
@@ -84,13 +78,13 @@ async fn serve_until_signal(config: &RelayConfig, workers: &[Handle]) -> Result<
 
 impl Server {
     /// Must be called inside the background runtime.
-    fn start(config: &RelayConfig, workers: &[Handle]) -> Result<Arc<Self>, ServerError> {
+    fn start(config: &RelayConfig, executors: &Executors) -> Result<Arc<Self>, ServerError> {
         let tls = config.certificate.as_ref().map(load_tls_acceptor).transpose()?;
         let max_connections =
             config.max_connections.get().min(MemoryLimits::read().connection_count);
         let max_connections =
             reserve_client_descriptors(max_connections).map_err(ServerError::Runtime)?;
-        let worker_count = workers.len();
+        let worker_count = executors.workers.len();
         let listeners = bind_listeners(config.listen_address, worker_count, LISTEN_BACKLOG)?;
         let metrics_listener = config.metrics_address.map(bind_listener).transpose()?;
         let relay = Relay::start(RelayOptions {
@@ -110,7 +104,7 @@ impl Server {
             shutdown: Shutdown::new(Duration::ZERO),
         });
 
-        for (worker, listener) in std::iter::zip(workers, listeners) {
+        for (worker, listener) in std::iter::zip(executors.workers.iter(), listeners) {
             worker.spawn(serve_clients(Arc::clone(&server), listener));
         }
         if let Some(listener) = metrics_listener {

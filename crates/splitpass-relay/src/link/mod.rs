@@ -4,6 +4,7 @@ mod driver;
 mod network;
 mod path;
 mod pending;
+mod threads;
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -41,11 +42,7 @@ use self::pending::{EntryBudget, PendingPackets};
 use crate::memory::MemoryLimits;
 use crate::metrics::{LinkCounters, Metrics};
 use crate::round::Waiter;
-use crate::threads::start_threads;
 
-/// The links take about a sixth of a relay's CPU time. On threads of their own they never wait behind
-/// TLS handshakes, and a worker that stalls delays only its own connections.
-const WORKERS_PER_THREAD: usize = 4;
 /// The least time between two batches. The first packets after an idle period are sent at once.
 const BATCH_INTERVAL: Duration = Duration::from_millis(4);
 /// The datagrams that one system call reads. The sockets are many, so each holds few.
@@ -89,7 +86,7 @@ impl Links {
             relay_key,
             entry_budget: EntryBudget::new(limits.pending_packet_count),
             counters: OperatorIndex::ALL.map(|operator| metrics.get_link_counters(operator)),
-            runtimes: start_threads("link", worker_count.div_ceil(WORKERS_PER_THREAD)).map_err(ServerError::Runtime)?,
+            runtimes: threads::start_threads(worker_count).map_err(ServerError::Runtime)?,
             batch: Mutex::new(Batch { links: Vec::new(), earliest_time: Instant::now() }),
         });
         for (socket, runtime) in links.network.iter_sockets().zip(links.runtimes.iter().cycle()) {

@@ -71,7 +71,9 @@ fn load_cluster(
     participant.measure_round_trips();
     let mut workload = run.workload.clone();
     if let relays @ [_, ..] = &run.list_relays(&host)[..] {
-        workload.relays = relays.iter().copied().map(build_relay_url).collect();
+        let urls = relays.iter().copied().map(build_relay_url).collect();
+        workload.backup_relays = std::mem::replace(&mut workload.relays, urls);
+        workload.backup_relays.retain(|url| !workload.relays.contains(url));
     }
     let generator = Generator::prepare(Arc::new(cluster), workload, shard, arguments.threads)?;
     let start_time = Duration::from_millis(participant.wait_for_start_signal()?);

@@ -65,7 +65,7 @@ pub struct Host {
     pub address: SocketAddr,
     /// What it runs.
     pub role: Role,
-    /// A generator uses the relays of its region, or all if that has none.
+    /// A generator uses the relays of its region, or all if that has none that is up.
     pub region: Option<String>,
 }
 
@@ -164,8 +164,10 @@ impl Plan {
             },
             node_template: toml::Table::new(),
         })?;
-        let identity = rcgen::generate_simple_self_signed(["relay".to_owned()])?;
-        let text = identity.cert.pem() + &identity.signing_key.serialize_pem();
+        // The usual key of a public certificate. rcgen's default is P-384, which signs far more slowly.
+        let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
+        let certificate = rcgen::CertificateParams::new(["relay".to_owned()])?.self_signed(&key)?;
+        let text = certificate.pem() + &key.serialize_pem();
         write_file(&directory.0.join(RELAY_IDENTITY_FILE), Access::Private, &text)
     }
 }

@@ -101,16 +101,18 @@ impl Driver {
             .pad_using(1, |_| Arc::clone(&native))
             .collect();
         let timeout = Duration::from_millis(workload.timeout_ms.into());
+        let balancer = RelayBalancer::new(&workload.relays, &workload.backup_relays);
         let factory = ClientFactory {
             cluster: Arc::clone(cluster),
             config: ClientConfig {
                 timeout,
-                relay: RelayBalancer::build_client_url(&workload.relays),
+                relay: (balancer.as_ref().map(RelayBalancer::build_client_url))
+                    .or_else(|| workload.relays.first().cloned()),
                 transport: workload.transport.map(Transport::into),
                 ..ClientConfig::default()
             },
             emulator: NetworkEmulator::new(cluster, workload.network, workload.connections),
-            balancer: RelayBalancer::new(&workload.relays),
+            balancer,
         };
         let hold_time = Duration::from_millis(workload.hold_ms.into());
         let create_clients = |source: &Arc<dyn Platform>| {
@@ -339,13 +341,13 @@ impl ClientFactory {
         Client::new(Arc::clone(&self.cluster), platform, self.config.clone()).with_storage(None)
     }
 
-    /// Adds the emulated network, the choice of relays and the meter.
+    /// Adds the choice of relays, the emulated network in front of that, and the meter.
     fn wrap_platform(&self, platform: &Arc<dyn Platform>) -> Arc<dyn Platform> {
-        let mut platform = self.emulator.wrap_platform(platform);
+        let mut platform = Arc::clone(platform);
         if let Some(balancer) = &self.balancer {
             platform = Arc::new(HookedPlatform { inner: platform, hooks: balancer.clone() });
         }
-        meter::wrap_platform(platform)
+        meter::wrap_platform(self.emulator.wrap_platform(&platform))
     }
 }
 

@@ -42,7 +42,7 @@ struct DelayedCarriers {
     inner: Arc<dyn Carriers>,
     paths: ClientPaths,
     /// When the operation's connection to each URL is established.
-    connection_times: Mutex<HashMap<String, Instant>>,
+    connection_times: Arc<Mutex<HashMap<String, Instant>>>,
 }
 
 impl NetworkEmulator {
@@ -97,7 +97,7 @@ impl ClientPaths {
 impl PlatformHooks for ClientPaths {
     fn wrap_carriers(&self, carriers: Box<dyn Carriers>) -> Box<dyn Carriers> {
         let (inner, paths) = (carriers.into(), self.clone());
-        Box::new(DelayedCarriers { inner, paths, connection_times: Mutex::default() })
+        Box::new(DelayedCarriers { inner, paths, connection_times: Arc::default() })
     }
 }
 
@@ -156,9 +156,11 @@ impl Carriers for DelayedCarriers {
         let send_time =
             self.open_connection(url).max(Instant::now()) + self.paths.draw_tcp_delay(url, 1);
         let (inner, url) = (Arc::clone(&self.inner), url.to_owned());
+        let connection_times = Arc::clone(&self.connection_times);
         Box::pin(async move {
             sleep_until(send_time).await;
-            inner.post_with_protocol(&url, body, protocol).await
+            let response = inner.post_with_protocol(&url, body, protocol).await;
+            response.inspect_err(|_| _ = connection_times.lock().remove(&url))
         })
     }
 }

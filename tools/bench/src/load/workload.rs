@@ -29,8 +29,10 @@ pub struct Workload {
     pub connections: Connections,
     /// The only carrier for messages that fit it, or `None` for the client's own choice.
     pub transport: Option<Transport>,
-    /// Each operation uses a random one of these relays, and another if that one is down.
+    /// The operations are balanced over these relays.
     pub relays: Vec<String>,
+    /// These serve while all of `relays` are down.
+    pub backup_relays: Vec<String>,
     /// The client's timeout for one operation.
     pub timeout_ms: u32,
     /// A delay between the two rounds of each handshake, as for an Argon2id run.
@@ -169,6 +171,7 @@ impl Default for Workload {
             connections: Connections::Fresh,
             transport: None,
             relays: Vec::new(),
+            backup_relays: Vec::new(),
             returning: Returning::default(),
             source_count: 0,
             network: Network::default(),
