@@ -135,23 +135,29 @@ fn a_client_passes_a_paused_or_dead_relay() {
 
 #[cfg(target_os = "linux")]
 #[test]
-fn the_kernel_drops_the_connections_that_a_stalled_relay_cannot_serve_in_time() {
+fn a_stalled_relay_serves_its_backlog_stops_listening_meanwhile_and_then_listens_again() {
     let cluster = TestCluster::start();
     let mut relay = cluster.start_relay(&["--no-rate-limit"]);
     let address = relay.url.trim_start_matches("http://").parse().unwrap();
-    relay.process.send_signal(Signal::STOP).unwrap();
-    let mut streams = std::iter::from_fn(|| {
+    let open_stream = || {
         let mut stream = TcpStream::connect_timeout(&address, Duration::from_secs(2)).ok()?;
-        stream.write_all(b"GET / HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n").unwrap();
+        stream.write_all(b"GET / HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n").ok()?;
         Some(stream)
-    });
+    };
+    let is_served =
+        |stream| std::io::read_to_string(stream).is_ok_and(|it| it.starts_with("HTTP/1.1 404"));
+    assert_eq!(read_relay_metric(&relay, "refusing_seconds_total"), 0.0);
+    relay.process.send_signal(Signal::STOP).unwrap();
+    let mut streams = std::iter::from_fn(open_stream);
     let first_streams: Vec<_> = streams.by_ref().take(200).collect();
     let connection_count = first_streams.len() + streams.take(2000).count();
     relay.process.send_signal(Signal::CONT).unwrap();
     assert!((512..1100).contains(&connection_count), "{connection_count} wait for two workers");
-    for stream in first_streams {
-        assert!(std::io::read_to_string(stream).unwrap().starts_with("HTTP/1.1 404"));
-    }
+    assert!(first_streams.into_iter().all(is_served));
+    wait_until("a worker has stopped listening", || {
+        read_relay_metric(&relay, "refusing_seconds_total") > 0.0
+    });
+    wait_until("the relay listens again", || open_stream().is_some_and(is_served));
 }
 
 #[test]
