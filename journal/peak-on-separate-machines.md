@@ -98,3 +98,9 @@ On A the receiver took 13 us, the log 17, checkpoints 6 and the scrub 6, which w
 - I suspected the newer commit when B was worse. The alternating runs show no regression, and two pairs cannot show a gain.
 - Runnable workers waited 0.9 cores for a core on machines with 1.3 idle. Two workers instead of the default did not lower the p99 in the pause by more than the noise (272 against 283).
   The runs with three and four failed to start, through a fault in the barrier that is now fixed.
+
+## Second series: questions
+
+1. Thirty machines of 4 vCPUs always had a slow one. Do three machines of 8 vCPUs per operator, with fuller batches, hold the peak better on the same 24 vCPUs?
+2. Does the bounded-load balancer remove the tail through relays?
+3. How fast is a rebuild across the wide-area network beside the peak, and what does a node's profile look like at full size?
