@@ -104,3 +104,30 @@ On A the receiver took 13 us, the log 17, checkpoints 6 and the scrub 6, which w
 1. Thirty machines of 4 vCPUs always had a slow one. Do three machines of 8 vCPUs per operator, with fuller batches, hold the peak better on the same 24 vCPUs?
 2. Does the bounded-load balancer remove the tail through relays?
 3. How fast is a rebuild across the wide-area network beside the peak, and what does a node's profile look like at full size?
+
+## Second series: machine size and workers
+
+**Three machines per operator do not fit.** A node stores 1.65 KB per account and logs 190 bytes more in a preload, so 13 million accounts filled a disk of 24 GB.
+I had not counted that. Cluster C had four machines of 6 vCPUs per operator, 18 generators of 8, and the busiest hosts so far: in the pause a node lost 1.41 cores
+to steal at the median, and 2.15 at worst. Its preload took 239 to 484 s, and each range was as slow as its slowest node.
+
+The long run at 855170ec served 93.8%, and 85.3% in the pause, with 4,827 correct logins throttled and 0.14 connections per operation. The nodes that shed
+70% of their packets used 2.1 of their 6 cores, and their six workers waited for 3.8. The guest's scheduler packs wake-ups onto few vCPUs, and the
+host takes long to run a vCPU that was idle: at 500 logins/s, the median node still lost 1.2 cores to steal. The machine's network is one thread, which
+7,500 logins/s and their retries nearly fill. So larger machines gain nothing here, and **a wake-up costs more than its CPU time shows.**
+
+Runs of 20 s at 27,000 logins/s without a fault. The variants alternated:
+
+| Workers | p99 of each run, ms | Median wait for a core, cores |
+|---|---|---|
+| Six, the default | 247, 242, 447, 262 | 1.2 to 1.8 |
+| Three | 233, 295 | 0.8, 1.0 |
+| Four | 252, 438 | 0.9, 1.1 |
+| Later: six | 389, 614 | 1.9 |
+| Six, each pinned to a vCPU | 2,876 and 8,378, with 0.1 and 0.6% failed | 0.9, 1.5 |
+| Four, pinned | 503, 705 | 0.8 |
+
+I expected pinning to undo the packing. It does, but a pinned worker cannot leave a stolen vCPU, and the tail grew. Fewer workers wait less, and their p99 is within the noise.
+
+A rebuild at f3866480 beside 27,000 logins/s copied 31,158 accounts/s in its first 79 s, with 2.4 cores in the node and 1.2 in its network, and 1.9 KB per account.
+Every login succeeded. The worst 5 s had a p99 of 578 ms, or 289 without the generators that lagged.
