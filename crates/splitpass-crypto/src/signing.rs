@@ -22,7 +22,7 @@ pub struct SigningKey {
 }
 
 /// A validated Ed25519 public key. Parse a long-lived key once and keep it: on a SIMD back end its
-/// first [`verify_batch`] builds an 80 KiB table, which later calls and clones reuse.
+/// first [`verify_batch`] builds a 60 KiB table, which later calls and clones reuse.
 #[derive(Clone)]
 pub struct VerifyingKey {
     dalek_key: ed25519_dalek::VerifyingKey,

@@ -7,8 +7,8 @@ use macro_rules_attribute::apply;
 use zeroize::DefaultIsZeroes;
 
 use super::constants::{D, TWO_D};
-use super::field::{Field, Ratio, Unreduced, Words};
-use super::vector::{EVEN_LANES, LANE_COUNT, Mask, ODD_LANES, Vector};
+use super::field::{Field, Ratio, Unreduced, Words, invert_values};
+use super::vector::{EVEN_LANES, LANE_COUNT, Mask, ODD_LANES, Vector, map_limbs};
 
 /// One point per lane, in extended coordinates. Every limb is below `PRODUCT_BOUND`.
 #[derive(Clone, Copy, Default)]
@@ -18,6 +18,9 @@ pub(super) struct Point {
     pub(super) z: Unreduced,
     pub(super) t: Unreduced,
 }
+
+/// The arguments of [`Point::from_completed`].
+type Completed = [Field; 4];
 
 /// One point per lane, prepared as the second operand of an addition.
 #[derive(Clone, Copy, Default)]
@@ -32,11 +35,15 @@ pub(super) struct Addend {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Table([Addend; 8]);
 
+/// The same with `z = 1`, as `[y + x, y - x, 2dt]`. An addition then needs one product less.
+#[derive(Clone, Copy, Default)]
+struct AffineTable([[Field; 3]; 8]);
+
 /// How many of a scalar's 64 digits each lane multiplies in a fixed-base product.
 pub(super) const DIGITS_PER_LANE: usize = 64 / LANE_COUNT;
 
 /// Multiples of one point `P`: lane `j` of table `i` holds those of `16^(DIGITS_PER_LANE * j + i) * P`.
-pub(crate) struct FixedBaseTable([Table; DIGITS_PER_LANE]);
+pub(crate) struct FixedBaseTable([AffineTable; DIGITS_PER_LANE]);
 
 impl DefaultIsZeroes for Point {}
 
@@ -55,7 +62,7 @@ impl Point {
 
     /// Builds the point with `x = e / g` and `y = h / f`.
     #[inline(always)]
-    pub(super) fn from_completed(e: Field, f: Field, g: Field, h: Field) -> Self {
+    pub(super) fn from_completed([e, f, g, h]: Completed) -> Self {
         Self {
             x: e.multiply_unreduced(f),
             y: g.multiply_unreduced(h),
@@ -79,7 +86,7 @@ impl Point {
     #[inline(never)]
     #[apply(enable_features)]
     pub(super) fn add(&self, other: &Self) -> Self {
-        self.add_signed(&other.to_addend(), None)
+        Self::from_completed(self.add_signed(&other.to_addend(), None))
     }
 
     /// Returns the sums of adjacent lanes: first those of `self`, then those of `other`.
@@ -93,12 +100,10 @@ impl Point {
     #[inline(never)]
     #[apply(enable_features)]
     pub(super) fn double_repeatedly(&mut self, count: u32) {
-        let mut point = *self;
-        for _ in 1..count {
-            // Doubling does not read `t`, so the compiler drops its multiplication here.
-            point = Self { t: Field::ZERO.widen(), ..point.double() };
+        // One copy of the formula, so that a product's loop fits the processor's micro-op cache.
+        for remaining_count in (0..count).rev() {
+            self.assign_completed(self.double(), remaining_count == 0);
         }
-        *self = point.double();
     }
 
     /// Returns `u / v = x^2` for the `y` coordinate in an RFC 8032 encoding.
@@ -125,15 +130,26 @@ impl Point {
         words
     }
 
+    /// As [`Self::from_completed`]. Without `needs_t`, only a doubling may follow, which does not read `t`.
     #[inline(always)]
-    fn double(&self) -> Self {
+    fn assign_completed(&mut self, [e, f, g, h]: Completed, needs_t: bool) {
+        self.x = e.multiply_unreduced(f);
+        self.z = f.multiply_unreduced(g);
+        self.y = g.multiply_unreduced(h);
+        if needs_t {
+            self.t = e.multiply_unreduced(h);
+        }
+    }
+
+    #[inline(always)]
+    fn double(&self) -> Completed {
         let x_squared = self.x.reduce().square_unreduced();
         let y_squared = self.y.reduce().square_unreduced();
         let sum_squared = (self.x + self.y).reduce().square_unreduced();
         let z_squared = self.z.reduce().square_unreduced();
         let (g, h) = (x_squared - y_squared, x_squared + y_squared);
         let (e, f) = (h - sum_squared, z_squared + z_squared + g);
-        Self::from_completed(e.reduce(), f.reduce(), g.reduce(), h.reduce())
+        [e.reduce(), f.reduce(), g.reduce(), h.reduce()]
     }
 
     #[inline(always)]
@@ -148,25 +164,60 @@ impl Point {
 
     /// Adds `addend`, or subtracts it in the lanes of `is_negative`.
     #[inline(always)]
-    fn add_signed(&self, addend: &Addend, is_negative: Option<Mask>) -> Self {
+    fn add_signed(&self, addend: &Addend, is_negative: Option<Mask>) -> Completed {
+        let Addend { y_plus_x, y_minus_x, two_z, two_d_t } = *addend;
+        let d = self.z.reduce().multiply_unreduced(two_z);
+        self.complete_addition([y_plus_x, y_minus_x, two_d_t], d, is_negative)
+    }
+
+    /// `d` is twice the product of both points' `z`.
+    #[inline(always)]
+    fn complete_addition(
+        &self,
+        [y_plus_x, y_minus_x, two_d_t]: [Field; 3],
+        d: Unreduced,
+        is_negative: Option<Mask>,
+    ) -> Completed {
         // Negating a point swaps `y + x` with `y - x` and negates `t`, which swaps `f` with `g`.
-        let (y_plus_x, y_minus_x) = swap_if(is_negative, addend.y_plus_x, addend.y_minus_x);
+        let c = self.t.reduce().multiply_unreduced(two_d_t);
+        let (f, g) = swap_if(is_negative, (d - c).reduce(), (d + c).reduce());
+        let (y_plus_x, y_minus_x) = swap_if(is_negative, y_plus_x, y_minus_x);
         let a = (self.y - self.x).reduce().multiply_unreduced(y_minus_x);
         let b = (self.y + self.x).reduce().multiply_unreduced(y_plus_x);
-        let (e, h) = ((b - a).reduce(), (b + a).reduce());
-        let c = self.t.reduce().multiply_unreduced(addend.two_d_t);
-        let d = self.z.reduce().multiply_unreduced(addend.two_z);
-        let (f, g) = swap_if(is_negative, (d - c).reduce(), (d + c).reduce());
-        Self::from_completed(e, f, g, h)
+        [(b - a).reduce(), f, g, (b + a).reduce()]
     }
 
     /// Adds `digit * P` from the table of `P`, where `digit + 8` is in bits 0 to 3 of `nibbles`.
     #[inline(never)]
     #[apply(enable_features)]
-    fn add_multiple(&mut self, table: &Table, nibbles: &Vector) {
+    fn add_multiple(&mut self, table: &Table, nibbles: &Vector, needs_t: bool) {
         let (addend, is_negative) = table.select_entry(nibbles);
-        *self = self.add_signed(&addend, Some(is_negative));
+        self.assign_completed(self.add_signed(&addend, Some(is_negative)), needs_t);
     }
+
+    /// As [`Self::add_multiple`].
+    #[inline(never)]
+    #[apply(enable_features)]
+    fn add_affine_multiple(&mut self, table: &AffineTable, nibbles: &Vector) {
+        let (masks, is_negative) = decode_digit(nibbles);
+        let mut addend = [Field::ONE, Field::ONE, Field::ZERO];
+        for (entry, mask) in table.0.iter().zip(masks) {
+            addend = map_limbs!(index => Field::select(mask, entry[index], addend[index]); 0 1 2);
+        }
+        self.assign_completed(
+            self.complete_addition(addend, self.z + self.z, Some(is_negative)),
+            true,
+        );
+    }
+}
+
+/// Returns whether the magnitude of `digit` is 1 to 8, and its sign. `digit + 8` is in bits 0 to 3 of `nibbles`.
+#[inline(always)]
+fn decode_digit(nibbles: &Vector) -> ([Mask; 8], Mask) {
+    let digit = (*nibbles & Vector::splat(15)) - Vector::splat(8);
+    let magnitude = digit.get_magnitude();
+    let masks = map_limbs!(it => (magnitude ^ Vector::splat(it as u64)).is_zero(); 1 2 3 4 5 6 7 8);
+    (masks, digit.is_negative())
 }
 
 #[inline(always)]
@@ -193,7 +244,7 @@ impl Table {
         let (first, mut multiple) = (point.to_addend(), *point);
         let mut table = Self([first; 8]);
         for entry in &mut table.0[1..] {
-            multiple = multiple.add_signed(&first, None);
+            multiple = Point::from_completed(multiple.add_signed(&first, None));
             *entry = multiple.to_addend();
         }
         table
@@ -202,18 +253,29 @@ impl Table {
     /// Returns `|digit| * P` and the sign of `digit`, where `digit + 8` is in bits 0 to 3 of `nibbles`.
     #[inline(always)]
     pub(super) fn select_entry(&self, nibbles: &Vector) -> (Addend, Mask) {
-        let digit = (*nibbles & Vector::splat(15)) - Vector::splat(8);
-        let mut addend = Addend::IDENTITY;
-        let (magnitude, mut multiplier) = (digit.get_magnitude(), Vector::ZERO);
-        for entry in &self.0 {
-            multiplier = multiplier + Vector::splat(1);
-            let mask = (magnitude ^ multiplier).is_zero();
+        let (mut addend, (masks, is_negative)) = (Addend::IDENTITY, decode_digit(nibbles));
+        for (entry, mask) in self.0.iter().zip(masks) {
             addend.y_plus_x = Field::select(mask, entry.y_plus_x, addend.y_plus_x);
             addend.y_minus_x = Field::select(mask, entry.y_minus_x, addend.y_minus_x);
             addend.two_z = Field::select(mask, entry.two_z, addend.two_z);
             addend.two_d_t = Field::select(mask, entry.two_d_t, addend.two_d_t);
         }
-        (addend, digit.is_negative())
+        (addend, is_negative)
+    }
+
+    #[inline(never)]
+    #[apply(enable_features)]
+    fn to_affine(self) -> AffineTable {
+        let mut inverses = map_limbs!(index => self.0[index].two_z; 0 1 2 3 4 5 6 7);
+        invert_values(&mut inverses, &mut [Field::ZERO; 8]);
+        let mut table = AffineTable::default();
+        for ((fields, entry), inverse) in table.0.iter_mut().zip(&self.0).zip(&inverses) {
+            *fields = [entry.y_plus_x, entry.y_minus_x, entry.two_d_t];
+            for field in fields {
+                *field = *field * (*inverse + *inverse);
+            }
+        }
+        table
     }
 }
 
@@ -228,8 +290,9 @@ pub(super) fn sum_products<const WORD_COUNT: usize>(
     let mut sum = Point::IDENTITY;
     for window in (0..16 * WORD_COUNT).rev() {
         let shift = Vector::splat(4 * (window % 16) as u64);
-        for (table, words) in terms {
-            sum.add_multiple(table, &words[window / 16].shift_right_by(shift));
+        for (index, (table, words)) in terms.iter().enumerate() {
+            let needs_t = window == 0 || index + 1 < terms.len();
+            sum.add_multiple(table, &words[window / 16].shift_right_by(shift), needs_t);
         }
         if window > 0 {
             sum.double_repeatedly(4);
@@ -269,9 +332,9 @@ impl FixedBaseTable {
             power.double_repeatedly(4 * DIGITS_PER_LANE as u32);
             lanes = lanes.permute(&const { Vector::from_progression(1, 1) }, &power);
         }
-        let mut tables = [Table::default(); DIGITS_PER_LANE];
+        let mut tables = [AffineTable::default(); DIGITS_PER_LANE];
         for table in &mut tables {
-            *table = Table::new(&lanes);
+            *table = Table::new(&lanes).to_affine();
             lanes.double_repeatedly(4);
         }
         Self(tables)
@@ -284,7 +347,7 @@ impl FixedBaseTable {
     pub(super) fn add_product(&self, digits: &Vector, sum: &mut Point) {
         let mut nibbles = *digits;
         for table in &self.0 {
-            sum.add_multiple(table, &nibbles);
+            sum.add_affine_multiple(table, &nibbles);
             nibbles = nibbles.shift_right::<4>();
         }
     }

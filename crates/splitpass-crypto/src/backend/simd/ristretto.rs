@@ -123,6 +123,6 @@ impl Mapping {
         let n = c * (self.r - Field::ONE) * D_MINUS_ONE_SQ - self.ratio.v;
         let (w0, w1) = ((s + s) * self.ratio.v, n * SQRT_AD_MINUS_ONE);
         let s_squared = s.square();
-        Point::from_completed(w0, Field::ONE + s_squared, w1, Field::ONE - s_squared)
+        Point::from_completed([w0, Field::ONE + s_squared, w1, Field::ONE - s_squared])
     }
 }

@@ -3,6 +3,8 @@
 //! The `hpke` crate cannot take an external Diffie-Hellman result, so its key schedule is repeated
 //! here. The results equal that crate's byte for byte.
 
+use std::sync::LazyLock;
+
 use chacha20poly1305::ChaCha20Poly1305;
 use chacha20poly1305::aead::{Aead, KeyInit, Payload};
 use hmac::{Hmac, Mac};
@@ -22,6 +24,13 @@ use crate::{ChannelKeys, DecapsulationJob, EncapsulatedKey, SealingKey, X25519Jo
 /// `"HPKE-v1" || suite_id` of the KEM and of the key schedule.
 const KEM_PREFIX: &[u8] = b"HPKE-v1KEM\x00\x20";
 const SCHEDULE_PREFIX: &[u8] = b"HPKE-v1HPKE\x00\x20\x00\x01\x00\x03";
+
+/// HMAC-SHA-256 after both padded keys, which are half of the work for a short message.
+struct HmacKey(Hmac<Sha256>);
+
+static EMPTY_SALT: LazyLock<HmacKey> = LazyLock::new(|| HmacKey::new(&[]));
+static PSK_ID_HASH: LazyLock<[u8; 32]> =
+    LazyLock::new(|| *EMPTY_SALT.extract(SCHEDULE_PREFIX, "psk_id_hash", &[]));
 
 /// The state of HPKE's key schedule from which its keys are expanded.
 struct KeySchedule {
@@ -78,9 +87,9 @@ fn set_up_senders(
     rng: &mut dyn CryptoRng,
 ) -> Vec<Option<(EncapsulatedKey, KeySchedule)>> {
     let exchanges = jobs.iter().map(|job| {
-        let key = extract(KEM_PREFIX, &[], "dkp_prk", &*draw_bytes::<32>(rng));
+        let key = EMPTY_SALT.extract(KEM_PREFIX, "dkp_prk", &*draw_bytes::<32>(rng));
         X25519Job {
-            private_key: expand(KEM_PREFIX, &key, "sk", &[], 32),
+            private_key: HmacKey::new(&*key).expand(KEM_PREFIX, "sk", &[], 32),
             peer_key: job.recipient.0,
         }
     });
@@ -136,47 +145,48 @@ impl KeySchedule {
         if is_zero(shared_value) {
             return None;
         }
-        let key = extract(KEM_PREFIX, &[], "eae_prk", shared_value);
-        let shared_secret =
-            expand(KEM_PREFIX, &key, "shared_secret", public_keys.as_flattened(), 32);
-        let psk_id_hash = extract(SCHEDULE_PREFIX, &[], "psk_id_hash", &[]);
-        let info_hash = extract(SCHEDULE_PREFIX, &[], "info_hash", info);
+        let key = HmacKey::new(&*EMPTY_SALT.extract(KEM_PREFIX, "eae_prk", shared_value));
+        let shared_secret = key.expand(KEM_PREFIX, "shared_secret", public_keys.as_flattened(), 32);
+        let info_hash = EMPTY_SALT.extract(SCHEDULE_PREFIX, "info_hash", info);
         Some(Self {
-            secret: extract(SCHEDULE_PREFIX, &*shared_secret, "secret", &[]),
-            context: concatenate(&[&[0], &*psk_id_hash, &*info_hash]),
+            secret: HmacKey::new(&*shared_secret).extract(SCHEDULE_PREFIX, "secret", &[]),
+            context: concatenate(&[&[0], &*PSK_ID_HASH, &*info_hash]),
         })
     }
 
     /// Returns the cipher and the nonce of the first message.
     fn derive_cipher(&self) -> (ChaCha20Poly1305, [u8; 12]) {
-        let key = expand(SCHEDULE_PREFIX, &self.secret, "key", &self.context, 32);
-        let nonce = expand(SCHEDULE_PREFIX, &self.secret, "base_nonce", &self.context, 12);
+        let secret = HmacKey::new(&*self.secret);
+        let key = secret.expand(SCHEDULE_PREFIX, "key", &self.context, 32);
+        let nonce = secret.expand(SCHEDULE_PREFIX, "base_nonce", &self.context, 12);
         (ChaCha20Poly1305::new((&*key).into()), *get_array(&*nonce, 0))
     }
 
     fn export_keys(&self) -> ChannelKeys {
-        let exporter_secret = expand(SCHEDULE_PREFIX, &self.secret, "exp", &self.context, 32);
-        ChannelKeys::export(|name| expand(SCHEDULE_PREFIX, &exporter_secret, "sec", name, 32))
+        let secret = HmacKey::new(&*self.secret).expand(SCHEDULE_PREFIX, "exp", &self.context, 32);
+        let exporter_secret = HmacKey::new(&*secret);
+        ChannelKeys::export(|name| exporter_secret.expand(SCHEDULE_PREFIX, "sec", name, 32))
     }
 }
 
-/// The RFC's `LabeledExtract`.
-fn extract(prefix: &[u8], salt: &[u8], label: &str, input: &[u8]) -> Zeroizing<[u8; 32]> {
-    compute_hmac(salt, &[prefix, label.as_bytes(), input])
-}
+impl HmacKey {
+    fn new(key: &[u8]) -> Self {
+        Self(Hmac::new_from_slice(key).expect("HMAC accepts keys of every length"))
+    }
 
-/// The RFC's `LabeledExpand` for a `length` of at most 32. The result is the first `length` bytes.
-fn expand(
-    prefix: &[u8],
-    key: &[u8; 32],
-    label: &str,
-    info: &[u8],
-    length: u16,
-) -> Zeroizing<[u8; 32]> {
-    compute_hmac(key, &[&length.to_be_bytes(), prefix, label.as_bytes(), info, &[1]])
-}
+    /// The RFC's `LabeledExtract`, with this key as the salt.
+    fn extract(&self, prefix: &[u8], label: &str, input: &[u8]) -> Zeroizing<[u8; 32]> {
+        self.compute_mac(&[prefix, label.as_bytes(), input])
+    }
 
-fn compute_hmac(key: &[u8], parts: &[&[u8]]) -> Zeroizing<[u8; 32]> {
-    let mac = Hmac::<Sha256>::new_from_slice(key).expect("HMAC accepts keys of every length");
-    Zeroizing::new(parts.iter().fold(mac, Mac::chain_update).finalize().into_bytes().into())
+    /// The RFC's `LabeledExpand` for a `length` of at most 32. The result is the first `length` bytes.
+    fn expand(&self, prefix: &[u8], label: &str, info: &[u8], length: u16) -> Zeroizing<[u8; 32]> {
+        self.compute_mac(&[&length.to_be_bytes(), prefix, label.as_bytes(), info, &[1]])
+    }
+
+    fn compute_mac(&self, parts: &[&[u8]]) -> Zeroizing<[u8; 32]> {
+        let mut mac = self.0.clone();
+        parts.iter().for_each(|part| mac.update(part));
+        Zeroizing::new(mac.finalize().into_bytes().into())
+    }
 }
