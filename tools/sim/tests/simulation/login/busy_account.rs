@@ -89,3 +89,30 @@ fn reservation_of_a_completed_login_does_not_block_the_next_one_until_it_expires
     let duration = fixture.get_time() - start_time;
     assert!(duration < 2 * SECOND, "the login took {duration:?}");
 }
+
+/// The first login holds the last entry at two operators, and releases it only between its retries.
+#[test]
+#[should_panic(expected = "the login with a quorum took")]
+fn known_issue_login_without_a_quorum_delays_one_with_a_quorum_by_less_than_3_s() {
+    for seed in 0..10 {
+        let fixture = Fixture::new(seed);
+        let simulation = &fixture.simulation;
+        fixture.add_attempts(OPEN_LIMIT - 1);
+        fixture.sleep(4 * SECOND);
+        simulation.pause(ALL[0].into());
+        simulation.network.set_client_delay(ALL[3], Duration::from_millis(70));
+        let measure_login = async |operators: &[u8], delay| {
+            simulation.sleep(delay).await;
+            let client = crate::support::create_client(simulation, operators);
+            let (request, start_time) = (Default::default(), fixture.get_time());
+            client.login(USERNAME, PASSWORD, &request, Default::default()).await.ok();
+            fixture.get_time() - start_time
+        };
+        let logins = futures::future::join(
+            measure_login(&[1, 4, 5], Duration::ZERO),
+            measure_login(&[3, 4, 5], (seed as u32 + 1) * SECOND / 5),
+        );
+        let (_, duration) = fixture.block_on(logins);
+        assert!(duration < 3 * SECOND, "seed {seed}: the login with a quorum took {duration:?}");
+    }
+}
