@@ -57,7 +57,7 @@ second sync, and keeps a login in one preallocated slot where the node has four 
 ## Wrong guesses
 
 - I expected the order within a pass to matter only among starts and finishes. A review found that a release, which still ran in a task, came after the
-  retry that followed it, and gave up that retry's reservation. The fix was [reverted](bug-seed-6200-and-4109.md).
+  retry that followed it, and gave up that retry's reservation. A release is now [served in its pass](bug-seed-6200-and-4109.md).
 - I expected the pass to leave the simulator's tests alone. It shifts the random stream, and one expected failure passed with its only seed.
 
 ## Against the targets
