@@ -17,8 +17,12 @@ use crate::expiring_map::SHARD_COUNT;
 use crate::pacer::{Pacer, TABLE_COST};
 use crate::{Node, TableScale};
 
-/// How long a reservation holds capacity.
+/// How long a reservation holds capacity after the latest answer that names it.
 const RESERVATION_LIFETIME: Duration = Duration::from_secs(3);
+/// How long a claim that has found no capacity precedes the waiting starts.
+const CLAIM_LIFETIME: Duration = Duration::from_secs(10);
+/// The most such claims in one account.
+const MAX_CLAIM_COUNT: usize = 8;
 /// For this long after its answer, an entry's handshake is expected to finish and free its capacity.
 const RECENT_HANDSHAKE_AGE: Duration = Duration::from_secs(3);
 /// A waiting start is overdue once its timestamp is more than this many whole seconds behind the time.
@@ -61,6 +65,9 @@ pub(super) enum Admission {
 #[derive(Default)]
 pub(super) struct Queue {
     reservations: Vec<Reservation>,
+    /// The attempts whose claims came after their reservations had ended, the oldest first. Other
+    /// operators have probably evaluated them, and keep those entries unless this one does too.
+    claims: Vec<Reservation>,
     /// In ascending order of rank.
     waiters: Vec<Waiter>,
 }
@@ -104,7 +111,8 @@ pub(super) fn release_locked(
     let mut shard = node.login.admission.get_shard(account).lock();
     if let Some(queue) = shard.get_mut(account) {
         queue.reservations.retain(|reservation| reservation.attempt != *attempt);
-        if !queue.waiters.is_empty() {
+        queue.claims.retain(|claim| claim.attempt != *attempt);
+        if !queue.waiters.is_empty() || !queue.claims.is_empty() {
             queue.serve_waiters(log, limits, node.get_now());
         }
         if queue.is_empty() {
@@ -190,6 +198,12 @@ impl Queues {
         reservation.is_some_and(|it| it.expiry > now)
     }
 
+    /// Returns whether a claim of `attempt` waits for capacity.
+    pub(super) fn has_claim(&self, account: &AccountId, attempt: &AttemptId) -> bool {
+        let shard = self.get_shard(account).lock();
+        shard.get(account).is_some_and(|queue| queue.has_claim(attempt))
+    }
+
     /// Frees the memory of abandoned reservations. It needs no account lock.
     pub(super) async fn remove_expired(&self, now: Duration, pacer: &mut Pacer<'_>) {
         for shard in &self.shards {
@@ -236,8 +250,13 @@ impl Queue {
                 Admission::Reserve
             });
         }
-        let (class, is_immediate) = match self.find_reservation(&key.attempt) {
-            Some(reservation) => (Some(reservation.access.class).filter(is_permitted)?, false),
+        let reservation = self.reservations.iter_mut().find(|it| it.attempt == key.attempt);
+        let (class, is_immediate) = match reservation {
+            Some(reservation) => {
+                let class = Some(reservation.access.class).filter(is_permitted)?;
+                reservation.expiry = now.monotonic_time + RESERVATION_LIFETIME;
+                (class, false)
+            }
             None => {
                 let entries = log.list_counted(Some(key.attempt), limits);
                 let used_count = entries.len() + self.reservations.len() + request.residual_count;
@@ -250,6 +269,15 @@ impl Queue {
             }
         };
         Some(if is_immediate || is_claim { Admission::Evaluate(class) } else { Admission::Reserve })
+    }
+
+    /// Gives the next free capacity to the attempt of `request`, even if the request has ended by then.
+    pub(super) fn add_claim(&mut self, request: &AdmissionRequest, now: Now) {
+        let (attempt, expiry) = (request.key.attempt, now.monotonic_time + CLAIM_LIFETIME);
+        if self.claims.len() < MAX_CLAIM_COUNT && !self.has_claim(&attempt) {
+            let claim = Reservation { attempt, access: request.access, expiry, is_checked: false };
+            self.claims.push(claim);
+        }
     }
 
     /// Enqueues `request`, unless the queue is full. The receiver completes once it holds capacity.
@@ -273,13 +301,26 @@ impl Queue {
             .filter_map(|it| (!std::mem::replace(&mut it.is_checked, true)).then_some(it.attempt))
     }
 
-    /// Serves the oldest start first, but overdue ones last: in a lasting overload their clients would
+    /// Serves the claims, and then the oldest start, but overdue ones last: in a lasting overload their clients would
     /// time out with the capacity. Ages are whole seconds, so that the operators rarely disagree.
     fn serve_waiters(&mut self, log: &AttemptLog, limits: &Limits, now: Now) {
         self.remove_expired(now.monotonic_time);
         let count_overdue_seconds = |Waiter { rank: (timestamp, _), .. }: &Waiter| {
             (now.wall_time.0 / 1000).saturating_sub(timestamp.0 / 1000 + MAX_WAITER_AGE_S)
         };
+        for claim @ Reservation { attempt, access, .. } in std::mem::take(&mut self.claims) {
+            let Some(class) = self.select_class(access, &log.list_counted(None, limits), limits)
+            else {
+                self.claims.push(claim);
+                continue;
+            };
+            if self.find_reservation(&attempt).is_none() {
+                self.reserve(attempt, Access { class, ..access }, now);
+            }
+            for waiter in self.waiters.extract_if(.., |waiter| waiter.rank.1 == attempt) {
+                let _ = waiter.sender.send(());
+            }
+        }
         while !self.waiters.is_empty() {
             let entries = log.list_counted(None, limits);
             let next = (self.waiters.iter().enumerate())
@@ -311,13 +352,18 @@ impl Queue {
         self.reservations.iter().find(|reservation| reservation.attempt == *attempt)
     }
 
+    fn has_claim(&self, attempt: &AttemptId) -> bool {
+        self.claims.iter().any(|claim| claim.attempt == *attempt)
+    }
+
     fn remove_expired(&mut self, now: Duration) {
+        self.claims.retain(|claim| claim.expiry > now);
         self.reservations.retain(|reservation| reservation.expiry > now);
         self.waiters.retain(|waiter| !waiter.sender.is_canceled());
     }
 
     fn is_empty(&self) -> bool {
-        self.reservations.is_empty() && self.waiters.is_empty()
+        self.reservations.is_empty() && self.claims.is_empty() && self.waiters.is_empty()
     }
 }
 
@@ -327,6 +373,8 @@ mod tests {
 
     use super::super::attempts::tests::{build_key, build_log};
     use super::*;
+
+    const NOW: Now = Now { monotonic_time: Duration::ZERO, wall_time: Timestamp(0) };
 
     fn build_request(index: u8, class: Class) -> AdmissionRequest {
         let timestamp = Timestamp(index.into());
@@ -341,8 +389,7 @@ mod tests {
     }
 
     fn admit(queue: &mut Queue, request: AdmissionRequest, log: &AttemptLog) -> Option<Admission> {
-        let now = Now { monotonic_time: Duration::ZERO, wall_time: Timestamp(0) };
-        queue.admit(&request, log, &Limits::new(&Settings::default()), now)
+        queue.admit(&request, log, &Limits::new(&Settings::default()), NOW)
     }
 
     #[test]
@@ -387,6 +434,29 @@ mod tests {
         assert_eq!(admit_at(Class::Open, 2, build_log(8, 3)), None);
         assert_eq!(admit_at(Class::Owner, 2, build_log(8, 3)), Some(Admission::Reserve));
         assert_eq!(admit_at(Class::Owner, 2, build_log(8, 4)), None);
+    }
+
+    #[test]
+    fn repeated_start_renews_its_reservation() {
+        let (mut queue, log) = (Queue::default(), build_log(7, 0));
+        let admissions = [(20, 0), (20, 2), (21, 4), (21, 5)].map(|(index, time_s)| {
+            let now = Now { monotonic_time: Duration::from_secs(time_s), ..NOW };
+            let limits = Limits::new(&Settings::default());
+            queue.admit(&build_request(index, Class::Open), &log, &limits, now)
+        });
+        let reserved = Some(Admission::Reserve);
+        assert_eq!(admissions, [reserved, reserved, None, reserved]);
+    }
+
+    #[test]
+    fn freed_capacity_goes_first_to_a_claim_whose_request_has_ended() {
+        let (mut queue, log) = (Queue::default(), build_log(7, 0));
+        let [earlier, claimed] = [20, 21].map(|index| build_request(index, Class::Open));
+        let mut waiter = queue.add_waiter(&earlier).unwrap();
+        queue.add_claim(&claimed, NOW);
+        assert_eq!(admit(&mut queue, earlier, &log), None);
+        assert_eq!(waiter.try_recv(), Ok(None));
+        assert_eq!(admit(&mut queue, claimed, &log), Some(Admission::Reserve));
     }
 
     #[test]

@@ -386,10 +386,9 @@ impl Start {
         }
         let now = node.get_now();
         let decision = node.login.admission.update_queue(account, |queue, is_full| {
-            let admission_request = AdmissionRequest {
-                is_claim: admission_request.is_claim || is_full,
-                ..admission_request
-            };
+            let is_claim = admission_request.is_claim;
+            let admission_request =
+                AdmissionRequest { is_claim: is_claim || is_full, ..admission_request };
             if let Some(admission) = queue.admit(&admission_request, &log, limits, now) {
                 return Ok(Decision::Admitted(admission));
             }
@@ -402,6 +401,9 @@ impl Start {
                     for attempt in queue.take_unchecked() {
                         let key = EntryKey { attempt, version: record.version };
                         super::peer_check::schedule(node, key.to_confirmation(*account));
+                    }
+                    if is_claim && !is_full {
+                        queue.add_claim(&admission_request, now);
                     }
                     queue.add_waiter(&admission_request).map(Decision::Wait).ok_or(Refusal::Busy)
                 }
@@ -540,6 +542,7 @@ impl Drop for Start {
         let (node, account) = (&self.context.node, self.request.account);
         match &self.progress {
             Progress::NothingToUndo => {}
+            Progress::HoldsCapacity if node.login.admission.has_claim(&account, &self.attempt) => {}
             // After a storage error the reservation expires by itself.
             Progress::HoldsCapacity => drop(admission::release(node, account, self.attempt)),
             Progress::Recorded(entry) => {

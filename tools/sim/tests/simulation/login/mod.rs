@@ -11,6 +11,7 @@ mod known_issues;
 mod lockout;
 mod malicious;
 mod new_password;
+mod overload;
 mod padding;
 mod password_proofs;
 mod refresh;
