@@ -53,7 +53,7 @@ impl Node {
             Precedence::Provider(_) => TICKET_PRECEDENCE,
         };
         let (key, mut resets) = ((account, precedence), self.pending_resets.expiries.lock());
-        if resets.len() < MAX_PENDING_COUNT || resets.contains_key(&key) {
+        if resets.len() < self.get_max_pending_count() || resets.contains_key(&key) {
             resets.insert(key, self.environment.get_monotonic_time() + lifetime);
         }
     }
@@ -67,7 +67,7 @@ impl Node {
             return false;
         }
         let mut times = self.pending_resets.voided_times.lock();
-        if times.len() >= MAX_PENDING_COUNT && !times.contains_key(&account) {
+        if times.len() >= self.get_max_pending_count() && !times.contains_key(&account) {
             return true;
         }
         let latest_time = times.entry(account).or_insert(issued_at);
@@ -105,5 +105,9 @@ impl Node {
         self.pending_resets.expiries.lock().retain(|_, expiry| now < *expiry);
         let oldest_time = self.get_time() - MAX_VOIDED_TICKET_AGE;
         self.pending_resets.voided_times.lock().retain(|_, time| *time > oldest_time);
+    }
+
+    fn get_max_pending_count(&self) -> usize {
+        self.environment.get_table_scale().scale_capacity(MAX_PENDING_COUNT)
     }
 }

@@ -2,7 +2,7 @@
 
 /// What the tables that clients fill occupy at their full capacities: channels, handshakes and the queue.
 const BYTES_PER_WORKER: u64 = 320 << 20;
-/// The same for requests in progress, confirmations, signatures, reservations, leases and checks.
+/// The same for requests in progress, confirmations, signatures, reservations, leases, checks and resets.
 const SHARED_BYTES: u64 = 480 << 20;
 /// A node with fewer workers has the tables of this many.
 const MIN_WORKER_COUNT: usize = 2;
@@ -33,6 +33,12 @@ impl TableScale {
     /// Returns the capacity of a table that holds `full_capacity` entries without a memory limit.
     pub fn scale_capacity(self, full_capacity: usize) -> usize {
         ((full_capacity as f64 * self.factor) as usize).max(1)
+    }
+
+    /// Returns the size of a buffer for peers that has `full_bytes` without a memory limit. An eighth
+    /// stays, which must hold the largest message.
+    pub fn scale_peer_buffer(self, full_bytes: usize) -> usize {
+        self.scale_capacity(full_bytes).max(full_bytes / 8)
     }
 
     /// Returns the most channels, and the most handshakes. The oldest is evicted, so at full scale this

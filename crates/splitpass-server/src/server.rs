@@ -142,8 +142,8 @@ impl Server {
 
         let tls = TlsContext::new(credentials.identity.clone(), &pinned_cluster);
         let tls = watch::Sender::new(Arc::new(tls));
-        let peers = PeerClient::with_executors(tls.subscribe(), executors.clone());
         let table_scale = memory::compute_table_scale(&config.limits, worker_count);
+        let peers = PeerClient::with_executors(tls.subscribe(), executors.clone(), table_scale);
         let environment = SystemEnvironment::new(
             worker_count,
             table_scale,

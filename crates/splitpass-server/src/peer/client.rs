@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::{BoxFuture, ready};
 use parking_lot::Mutex;
-use splitpass_node::{NetworkError, PeerRequestClass};
+use splitpass_node::{NetworkError, PeerRequestClass, TableScale};
 use splitpass_protocol::cluster::{Cluster, NodeAddress};
 use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
@@ -43,6 +43,7 @@ pub(super) struct Links {
     /// When each operator's peer port last presented a certificate that does not verify.
     pub(super) certificate_failure_times: Mutex<[Option<Instant>; OPERATOR_COUNT]>,
     executors: Executors,
+    pub(super) table_scale: TableScale,
     next_call_id: AtomicU64,
     download_counts: [AtomicU64; OPERATOR_COUNT],
 }
@@ -114,6 +115,7 @@ impl PeerClient {
     pub(crate) fn with_executors(
         tls: watch::Receiver<Arc<TlsContext>>,
         executors: Executors,
+        table_scale: TableScale,
     ) -> Self {
         let next_call_id = AtomicU64::new(1);
         let (queues, known_sources, certificate_failure_times) = Default::default();
@@ -123,13 +125,15 @@ impl PeerClient {
             known_sources,
             certificate_failure_times,
             executors,
+            table_scale,
             next_call_id,
             download_counts: Default::default(),
         }))
     }
 
     fn with_context(tls: TlsContext) -> Self {
-        Self::with_executors(watch::channel(Arc::new(tls)).1, Executors::from_current_runtime())
+        let (_, tls) = watch::channel(Arc::new(tls));
+        Self::with_executors(tls, Executors::from_current_runtime(), TableScale::default())
     }
 
     fn send_frame(
@@ -184,7 +188,8 @@ impl PeerClient {
                 receiver,
             );
             destination.lane.select_executor(&self.0.executors).spawn(link);
-            Queue { commands, free_bytes: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)) }
+            let byte_count = self.0.table_scale.scale_peer_buffer(MAX_QUEUED_BYTES);
+            Queue { commands, free_bytes: Arc::new(Semaphore::new(byte_count)) }
         });
         let build_full_error = || NetworkError("the queue to the peer is full".to_owned());
         let _queued_bytes = Arc::clone(&queue.free_bytes)

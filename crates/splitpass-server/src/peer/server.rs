@@ -71,6 +71,8 @@ struct OperatorLimits {
 }
 
 struct LaneLimits {
+    /// [`MAX_IN_FLIGHT_BYTES`] under the memory limit.
+    connection_bytes: usize,
     free_request_bytes: Arc<Semaphore>,
     free_response_bytes: Arc<Semaphore>,
     processor: ProcessorBudget,
@@ -95,10 +97,14 @@ pub(crate) async fn serve_peers(
 ) {
     let thread_counts =
         [executors.get_peer_workers().len(), executors.background.metrics().num_workers()];
+    let [connection_bytes, request_bytes, response_bytes] =
+        [MAX_IN_FLIGHT_BYTES, MAX_OPERATOR_IN_FLIGHT_BYTES, MAX_LARGE_RESPONSE_BYTES]
+            .map(|full_bytes| client.0.table_scale.scale_peer_buffer(full_bytes));
     let build_lane_limits = |thread_count| {
         Arc::new(LaneLimits {
-            free_request_bytes: Arc::new(Semaphore::new(MAX_OPERATOR_IN_FLIGHT_BYTES)),
-            free_response_bytes: Arc::new(Semaphore::new(MAX_LARGE_RESPONSE_BYTES)),
+            connection_bytes,
+            free_request_bytes: Arc::new(Semaphore::new(request_bytes)),
+            free_response_bytes: Arc::new(Semaphore::new(response_bytes)),
             processor: ProcessorBudget::new(thread_count),
         })
     };
@@ -217,7 +223,7 @@ fn reserve_response(
         Ok(permit) => (payload, Some(permit)),
         Err(_) => {
             let reason =
-                format!("the caller has {MAX_LARGE_RESPONSE_BYTES} bytes of unread responses");
+                format!("the caller's unread responses leave no room for {} bytes", payload.len());
             (encode(&Err::<(), _>(Refusal::NotReady(reason))), None)
         }
     }
@@ -231,7 +237,7 @@ async fn read_requests(
     responses: mpsc::Sender<(Frame, Permits)>,
 ) -> io::Result<()> {
     let mut reader = FrameReader::new(reader);
-    let free_bytes = Arc::new(Semaphore::new(MAX_IN_FLIGHT_BYTES));
+    let free_bytes = Arc::new(Semaphore::new(limits.connection_bytes));
     let min_bytes = if caller.lane == Lane::Bulk { MIN_BULK_BYTES } else { MIN_INTERACTIVE_BYTES };
     // Dropping the set cancels the requests of a closed connection.
     let mut handlers = JoinSet::new();

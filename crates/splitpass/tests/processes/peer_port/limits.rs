@@ -1,6 +1,7 @@
 //! What one operator, or many addresses without a certificate, can occupy at a peer port.
 
 use std::net::Ipv4Addr;
+use std::num::NonZeroU32;
 use std::time::Instant;
 
 use splitpass_node::ownership::{self, Claim, HeartbeatRequest, PartitionRange, SignedClaim};
@@ -28,10 +29,11 @@ fn read_response(stream: &mut Stream) -> io::Result<u64> {
 
 /// Starts a node at which operator 2 has made one claim per partition. Returns a frame with a
 /// heartbeat, whose response lists all those claims.
-fn start_node_with_claims() -> (TestCluster, Vec<u8>) {
+fn start_node_with_claims(memory_mib: Option<NonZeroU32>) -> (TestCluster, Vec<u8>) {
     let mut options = ClusterOptions::default();
     options.settings.partition_count = PARTITION_COUNT;
     let cluster = TestCluster::create(options);
+    cluster.edit_config(1, 1, |config| config.limits.memory_mib = memory_mib);
     cluster.start_node(1, 1);
     let (directory, node) = (cluster.open_operator(2), NodeId(1));
     let mut stream = connect(&cluster, 2, INTERACTIVE_LANE);
@@ -74,10 +76,9 @@ fn read_worker_time(cluster: &TestCluster) -> Duration {
     Duration::from_millis(10 * threads.filter_map(read_ticks).sum::<u64>())
 }
 
-/// One operator's large responses may occupy 128 MiB per lane.
-#[test]
-fn large_responses_that_an_operator_does_not_read_occupy_bounded_memory() {
-    let (cluster, frame) = start_node_with_claims();
+/// Returns the MiB that large responses add to a node if their operator does not read them.
+fn measure_unread_responses(memory_mib: Option<NonZeroU32>) -> usize {
+    let (cluster, frame) = start_node_with_claims(memory_mib);
     let initial_bytes = read_peak_memory_bytes(&cluster);
     let (mut stream, frames) = (connect(&cluster, 2, INTERACTIVE_LANE), frame.repeat(4096));
     stream.write_all(&frames).unwrap();
@@ -90,14 +91,26 @@ fn large_responses_that_an_operator_does_not_read_occupy_bounded_memory() {
         std::mem::replace(&mut last_time, time) == time
     });
     assert!(is_answered(connect(&cluster, 3, INTERACTIVE_LANE), &frame));
-    let added_mib = (read_peak_memory_bytes(&cluster) - initial_bytes) / MIB;
+    (read_peak_memory_bytes(&cluster) - initial_bytes) / MIB
+}
+
+/// One operator's large responses may occupy 128 MiB per lane.
+#[test]
+fn large_responses_that_an_operator_does_not_read_occupy_bounded_memory() {
+    let added_mib = measure_unread_responses(None);
     assert!(added_mib < 384, "unread responses added {added_mib} MiB");
+}
+
+#[test]
+fn unread_responses_occupy_at_most_a_quarter_of_the_least_memory_limit() {
+    let added_mib = measure_unread_responses(NonZeroU32::new(256));
+    assert!(added_mib < 64, "unread responses added {added_mib} MiB");
 }
 
 /// One of the node's two workers serves peers.
 #[test]
 fn requests_on_many_connections_get_at_most_half_of_the_peer_threads() {
-    let (cluster, frame) = start_node_with_claims();
+    let (cluster, frame) = start_node_with_claims(None);
     let (start_time, initial_time) = (Instant::now(), read_worker_time(&cluster));
     let send_requests = || {
         let mut stream = connect(&cluster, 2, INTERACTIVE_LANE);
