@@ -87,6 +87,8 @@ pub(super) async fn wait_for_cluster_update(operation: &mut Operation) -> Result
             }
             exchange.sleep(POLL_INTERVAL).await;
         }
+        // A late reply tells the next phases which carrier reaches its operator.
+        exchange.linger();
     }
     operation.adopt_cluster();
     Ok(())

@@ -9,6 +9,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures::FutureExt;
+use splitpass_protocol::account::WriteKind;
 use splitpass_protocol::encoding::encode;
 use splitpass_protocol::message::{Refusal, Request, Response, WriteHalf};
 use splitpass_protocol::subsets::OperatorSet;
@@ -64,6 +65,12 @@ impl Exchange {
             replies: VecDeque::new(),
             outcomes: Default::default(),
         }
+    }
+
+    /// Leaves time for the lease, if the write of `kind` that this phase authorizes may wait for one.
+    pub fn expect_write(&mut self, kind: WriteKind) {
+        self.driver.scheduler.conditions.precedes_lease =
+            kind != WriteKind::Register && !kind.keeps_password();
     }
 
     pub fn get_time(&self) -> Duration {

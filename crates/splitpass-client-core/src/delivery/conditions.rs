@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use splitpass_protocol::OPERATOR_COUNT;
+
 use super::timers::REQUEST_TIMEOUT;
 
 /// One value for each [`crate::Carrier`].
@@ -49,6 +51,8 @@ pub struct Conditions {
     pub timeout: Duration,
     /// How much of `timeout` had passed when the phase began.
     pub elapsed_time: Duration,
+    /// Whether the phase authorizes a write that may then have to wait for a lease.
+    pub precedes_lease: bool,
     /// Whether an HTTP request to the relay is leaving anyway.
     pub has_relay_request: bool,
     /// Whether a part of an HTTP response has arrived, and the rest is outstanding.
@@ -61,19 +65,25 @@ pub enum ConnectionPolicy {
     /// It lacks a quorum. After a third of the timeout, it connects to as many as that lacks.
     #[default]
     Quorum,
-    /// It has a quorum, and connects to all of them at this time.
-    From(Duration),
+    /// It has a quorum, and connects to each of them at its time.
+    Scheduled([Duration; OPERATOR_COUNT]),
 }
 
 impl ConnectionPolicy {
     /// For replies that no result depends on.
-    pub const NEVER: Self = Self::From(Duration::MAX);
+    pub const NEVER: Self = Self::Scheduled([Duration::MAX; OPERATOR_COUNT]);
 }
 
 impl Conditions {
     /// Returns the time that the phase had at its beginning.
     pub(super) fn get_phase_timeout(&self) -> Duration {
         self.timeout.saturating_sub(self.elapsed_time)
+    }
+
+    /// Returns the time whose fractions a phase without a quorum waits before its connections.
+    pub(super) fn get_connection_budget(&self) -> Duration {
+        // Three connections and a lease then fit the 6 s that a quorum is promised to need.
+        self.get_phase_timeout() / 5 * if self.precedes_lease { 2 } else { 5 }
     }
 
     /// Returns how long a download of `cluster.json` runs before another joins it. One that is

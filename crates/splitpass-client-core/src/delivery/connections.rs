@@ -20,11 +20,11 @@ impl Scheduler {
         }
         let offsets = (0..OPERATOR_COUNT)
             .map(|it| (it + usize::from(self.conditions.jitter)) % OPERATOR_COUNT);
-        let mut candidates = offsets.filter_map(|offset| {
+        let candidates = offsets.filter_map(|offset| {
             Some((self.deliveries[offset].get_connection_demand(&self.conditions)?, offset))
         });
-        if let ConnectionPolicy::From(time) = self.conditions.connection_policy {
-            return candidates.next().map(|(_, offset)| (time, offset));
+        if let ConnectionPolicy::Scheduled(times) = self.conditions.connection_policy {
+            return candidates.map(|(_, offset)| (times[offset], offset)).min_by_key(|it| it.0);
         }
         // A hint by datagram shows that the route works. Whoever can replace a node's datagrams with
         // hints can reset its connections too.
@@ -35,7 +35,7 @@ impl Scheduler {
         let (silent_since, offset) = candidates
             .filter(|it| !self.deliveries[it.1].is_overloaded(&self.conditions))
             .min_by_key(|it| it.0)?;
-        let mut delay = self.conditions.get_phase_timeout() / 3;
+        let mut delay = self.conditions.get_connection_budget() / 3;
         // One route that has needed a connection makes a second likely.
         if self.deliveries.iter().any(|it| it.route.needs_connection()) {
             delay = delay.min(CONNECTION_DELAY);
@@ -47,7 +47,7 @@ impl Scheduler {
     /// Returns from when on fewer connections are promising than the quorum lacks, for an operator
     /// that has been silent since `silent_since`.
     fn get_free_slot_time(&self, silent_since: Duration) -> Duration {
-        let timeout = self.conditions.get_phase_timeout();
+        let timeout = self.conditions.get_connection_budget();
         let responsive = self.list_operators(|it| {
             it.reply_carrier.is_some()
                 && (it.pending).is_none_or(|it| it.silent_since > silent_since + timeout / 6)

@@ -115,7 +115,7 @@ pub struct Silence {
     /// The last of the carriers that awaited requests have used, and when they first did.
     newest_carrier: Option<(Carrier, Duration)>,
     /// Whether a hint has arrived that only a running node sends.
-    has_hint: bool,
+    pub has_hint: bool,
 }
 
 impl Delivery {
@@ -270,10 +270,7 @@ impl Delivery {
                 self.silence.has_hint |= hint != Hint::Unreachable;
                 conditions.has_shed_datagram |= is_shed && carrier == Datagram;
                 conditions.has_datagram_path |= conditions.has_shed_datagram;
-                // A node may shed alone, so `conditions` decide whether it gets copies.
-                if !matches!((hint, carrier), (Hint::Overloaded, Datagram)) {
-                    schedule.state = State::Stopped;
-                }
+                schedule.state = State::Stopped;
                 if matches!((hint, carrier), (Hint::TooLarge, Datagram)) {
                     (request.is_large, request.halves) = (true, None);
                 }
@@ -385,13 +382,13 @@ impl Delivery {
         let Pending { send_time, timeout_count, .. } = self.pending?;
         let mut timeout = back_off(REQUEST_TIMEOUT, timeout_count, 4 * REQUEST_TIMEOUT);
         if self.is_congested(conditions) || self.silence.is_shed.contains(&true) {
-            let factor = 1 + u32::from(conditions.is_overloaded && timeout_count > 0);
+            let factor = 1 + u32::from(timeout_count > 0);
             timeout = add_jitter(timeout * factor, conditions.jitter);
         }
         let Some(send_time) = send_time else { return Some(Duration::ZERO) };
         let mut due_time = send_time + timeout;
         // A long backoff must not outlast the operation, whose overload may have ended.
-        let deadline = self.start_time.saturating_add(conditions.get_phase_timeout());
+        let deadline = self.get_deadline(conditions);
         if send_time + 2 * LAST_RETRY_LEAD <= deadline {
             due_time = due_time.min(deadline - LAST_RETRY_LEAD);
         }
@@ -400,6 +397,10 @@ impl Delivery {
             due_time = due_time.max(self.get_relay_timeout(conditions));
         }
         Some(due_time)
+    }
+
+    pub(super) fn get_deadline(&self, conditions: &Conditions) -> Duration {
+        self.start_time.saturating_add(conditions.get_phase_timeout())
     }
 
     pub fn get_reachability(&self, now: Duration, conditions: &Conditions) -> Reachability {

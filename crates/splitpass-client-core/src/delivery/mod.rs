@@ -103,7 +103,12 @@ impl Scheduler {
         }
         // All operators serve the same logins, so one of them, in turn, decides each retry. Its
         // reply is the first, which releases the other requests, or the third.
-        let is_refused = shed_count >= THRESHOLD && [0, THRESHOLD - 1].contains(&reply_count);
+        let is_refused = match reply_count {
+            0 => shed_count >= THRESHOLD,
+            // One of two may be a liar, so the other must not miss the last retry.
+            2 => shed_count >= THRESHOLD || shed_count == 2 && !self.is_last_retry(),
+            _ => false,
+        };
         let timeout_counts =
             self.deliveries.iter().filter_map(|it| Some(it.pending?.timeout_count));
         let turn = usize::from(self.conditions.jitter) + timeout_counts.max().unwrap_or(0) as usize;
@@ -112,6 +117,12 @@ impl Scheduler {
         if let Some(delivery) = shed.nth(turn % shed_count.max(1)) {
             delivery.defers_retry = false;
         }
+    }
+
+    /// Returns whether the phase ends before another retry follows the latest.
+    fn is_last_retry(&self) -> bool {
+        let mut shed = self.deliveries.iter().filter(|it| it.is_shed());
+        shed.any(|it| it.get_due_time(&self.conditions) >= Some(it.get_deadline(&self.conditions)))
     }
 
     /// Advances the deliveries to `now`, and returns what is due.

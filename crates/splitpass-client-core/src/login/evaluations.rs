@@ -38,6 +38,7 @@ impl Login {
                 let previous = self.state.rejection;
                 if previous.is_none_or(|it| it.members != members) {
                     (self.state.outages, self.outage_query) = (None, None);
+                    self.state.stalled = OperatorSet::default();
                 }
                 let deadline = previous.map_or(self.exchange.operation.deadline, |it| it.deadline);
                 let was_consistent = previous.is_none_or(|it| it.is_consistent);

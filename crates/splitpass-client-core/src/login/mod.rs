@@ -31,24 +31,23 @@ use splitpass_protocol::statement::{Certified, Statement};
 use splitpass_protocol::subsets::{OperatorSet, select_by_rank};
 use splitpass_protocol::ticket::Action as TicketAction;
 use splitpass_protocol::transport::PriorityToken;
-use splitpass_protocol::{AttemptId, OPERATOR_COUNT, THRESHOLD, Timestamp};
+use splitpass_protocol::{AttemptId, OPERATOR_COUNT, OperatorIndex, THRESHOLD, Timestamp};
 
 use self::decision::{
-    Action, KeyChange, Retry, Verdict, find_awaited_operator, select_action,
-    select_connection_policy,
+    Action, KeyChange, Retry, Verdict, find_awaited_operator, get_connection_time, select_action,
 };
 use self::handshake::ElementOrigin;
 pub(super) use self::handshake::Handshake;
 use self::older_keys::{split_keys, try_older_keys};
-use self::outage::wait_for_outages;
+use self::outage::OutageQuery;
 use self::pending_proofs::deliver_proofs;
 use self::state::{Context, Phase, Stage, State};
-use super::delivery::Scheduler;
+use super::delivery::{ConnectionPolicy, Scheduler};
 use super::device::Device;
 use super::exchange::{Event, Exchange};
 use super::operation::Operation;
 use super::quorum::{SignatureCollector, TicketRefusals};
-use super::{ClientError, DeviceState, PlatformFuture, Ticket};
+use super::{Carrier, ClientError, DeviceState, PlatformFuture, Ticket};
 
 /// What three operators returned for the password.
 pub(super) struct Proof {
@@ -91,8 +90,8 @@ struct Login {
     payloads: SignatureCollector<Statement, CredentialDetails>,
     refresh_interval: u32,
     priority_tokens: [Option<PriorityToken>; OPERATOR_COUNT],
-    /// Runs beside `exchange` until it sets [`State::outages`].
-    outage_query: Option<PlatformFuture<OperatorSet>>,
+    /// Runs beside `exchange`, and sets [`State::stalled`] and [`State::outages`].
+    outage_query: Option<PlatformFuture<Option<Box<OutageQuery>>>>,
     /// Whether a proof of the attempt is among the client's pending ones.
     has_saved_proof: bool,
     /// Whether the attempt was offered to the next login, as [`crate::attempts::UndecidedAttempt`].
@@ -202,6 +201,7 @@ impl Login {
         };
         Self {
             state: State {
+                start_time: operation.get_monotonic_time(),
                 owner_keys: public_keys,
                 requires_all_answers: device.failed_on_partial_answers,
                 ..State::new(operation.get_operators(), context)
@@ -234,6 +234,9 @@ impl Login {
     async fn run(&mut self, mut cancellation: oneshot::Receiver<()>) -> Result<Proof, ClientError> {
         // With fewer than three operators to contact, a start would only use up the guess limit.
         self.exchange.check_permanent_failures()?;
+        if let Purpose::Write(intent) = &self.purpose {
+            self.exchange.expect_write(intent.kind);
+        }
         self.send_start(self.state.contacted, None);
         loop {
             if let Some(reply) = self.exchange.pop_reply() {
@@ -268,8 +271,8 @@ impl Login {
                     let suspects = self.state.list_operators(|it| it.reply.is_none());
                     let operation = self.exchange.operation.clone();
                     self.state.outages = Some(OperatorSet::default());
-                    self.outage_query =
-                        Some(Box::pin(wait_for_outages(operation, members, suspects)));
+                    let query = Box::new(OutageQuery::start(operation, members, suspects));
+                    self.outage_query = Some(Box::pin(query.wait_for_change()));
                 }
                 Action::BackOff { release, key_change } => self.back_off(release, key_change)?,
                 Action::Retry(retry) => self.retry(retry),
@@ -293,9 +296,14 @@ impl Login {
         let mut event = pin!(self.exchange.wait_for_event_until(wake_time));
         poll_fn(|context| {
             if let Some(query) = &mut self.outage_query
-                && let Poll::Ready(outages) = query.poll_unpin(context)
+                && let Poll::Ready(query) = query.poll_unpin(context)
             {
-                (self.state.outages, self.outage_query) = (Some(outages), None);
+                if let Some(query) = &query {
+                    self.state.stalled = query.list_stalled();
+                    self.state.outages = Some(query.list_outages());
+                }
+                self.outage_query = (query.filter(|it| it.list_outages().is_empty()))
+                    .map(|it| Box::pin(it.wait_for_change()) as PlatformFuture<_>);
                 return Poll::Ready(None);
             }
             match event.poll_unpin(context) {
@@ -314,8 +322,8 @@ impl Login {
 
     /// Copies into `state` what the exchange and the clock determine.
     fn update_state(&mut self) {
-        let Scheduler { deliveries, conditions, .. } = &self.exchange.driver.scheduler;
         let now = self.exchange.get_time();
+        let Scheduler { deliveries, conditions, .. } = &mut self.exchange.driver.scheduler;
         for operator in self.state.contacted.iter() {
             let state = self.state.get_operator_mut(operator);
             let delivery = &deliveries[operator.to_offset()];
@@ -323,11 +331,21 @@ impl Login {
             state.silent_since = delivery.pending.map(|it| it.silent_since);
             state.last_carrier_time = delivery.silence.last_carrier_time;
             state.silence_timeout = delivery.get_silence_timeout(conditions);
+            state.has_hint = delivery.silence.has_hint;
+            state.is_shedding = delivery.silence.is_shed[Carrier::Datagram as usize];
         }
         self.state.record_throttling();
         let operation = &mut self.exchange.operation;
-        self.exchange.driver.scheduler.conditions.connection_policy =
-            select_connection_policy(&self.state, operation.client.config.timeout);
+        conditions.connection_policy = match self.state.rejection {
+            None => ConnectionPolicy::Quorum,
+            Some(rejection) => {
+                let timeout = operation.client.config.timeout;
+                ConnectionPolicy::Scheduled(
+                    OperatorIndex::ALL
+                        .map(|it| get_connection_time(&self.state, it, rejection, timeout)),
+                )
+            }
+        };
         if let Some(operator) = find_awaited_operator(&self.state, now) {
             (self.state.awaited_operator, operation.has_four_rejections) = (Some(operator), true);
         }

@@ -1,53 +1,132 @@
-//! Whether an operator that is silent toward the client is out of service, or only slow.
+//! Whether an operator that is silent toward the client is out of service, stalled, or only slow.
 
 use std::time::Duration;
 
 use splitpass_protocol::encoding::encode;
-use splitpass_protocol::message::{Request, Response};
+use splitpass_protocol::message::{PeerStatus, Refusal, Request, Response};
 use splitpass_protocol::subsets::OperatorSet;
+use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
 
 use crate::delivery::ConnectionPolicy;
 use crate::delivery::timers::REQUEST_TIMEOUT;
 use crate::exchange::{Event, Exchange, OperatorReply};
-use crate::operation::Operation;
+use crate::operation::{Failure, Operation};
 
-/// Returns `suspects` once each of `witnesses` has reported all of them as silent, and an empty set at
-/// the operation's deadline.
+/// Asks `witnesses` about `suspects` until each has reported the outage of all.
 ///
-/// An outage is reported only after 10 s. So one witness that denies it is asked again every
-/// [`REQUEST_TIMEOUT`], and the others when that one agrees.
-pub(super) async fn wait_for_outages(
-    operation: Operation,
-    mut witnesses: OperatorSet,
+/// After the first round it asks one witness every [`REQUEST_TIMEOUT`], in turn, because a liar may
+/// repeat an outdated report. If that one's report has changed, it asks the others too.
+pub(super) struct OutageQuery {
+    exchange: Exchange,
+    witnesses: OperatorSet,
     suspects: OperatorSet,
-) -> OperatorSet {
-    let request = encode(&Request::GetSilentOperators(operation.account));
-    let mut exchange = Exchange::new(operation);
-    exchange.driver.scheduler.conditions.connection_policy = ConnectionPolicy::NEVER;
-    let (mut receiver_count, mut query_time) = (witnesses.count(), Duration::ZERO);
-    while !witnesses.is_empty() {
-        let due = exchange.list_due();
-        for witness in witnesses.iter().filter(|it| due.contains(*it)).take(receiver_count) {
-            exchange.send(witness, &request);
-        }
-        if receiver_count > 0 {
-            query_time = exchange.get_time() + REQUEST_TIMEOUT;
-        }
-        receiver_count = match exchange.wait_for_event_until(query_time).await {
-            Some(Event::Reply(OperatorReply {
-                operator,
-                result: Ok(Response::SilentOperators(is_silent)),
-                ..
-            })) if witnesses.contains(operator)
-                && suspects.iter().all(|it| is_silent[it.to_offset()]) =>
-            {
-                witnesses = witnesses.iter().filter(|it| *it != operator).collect();
-                witnesses.count()
-            }
-            Some(Event::Deadline) => return OperatorSet::default(),
-            Some(_) => 0,
-            None => 1,
+    /// The witnesses that have refused [`Request::GetPeerStatuses`], as release 0.4.1 does.
+    legacy_witnesses: [bool; OPERATOR_COUNT],
+    /// Each witness's last report.
+    reports: [[PeerStatus; OPERATOR_COUNT]; OPERATOR_COUNT],
+    /// The witness whose turn it is, until its reply.
+    polled_witness: Option<OperatorIndex>,
+    poll_count: usize,
+    poll_time: Duration,
+}
+
+impl OutageQuery {
+    pub fn start(operation: Operation, witnesses: OperatorSet, suspects: OperatorSet) -> Self {
+        let mut exchange = Exchange::new(operation);
+        exchange.driver.scheduler.conditions.connection_policy = ConnectionPolicy::NEVER;
+        let mut query = Self {
+            poll_time: exchange.get_time() + REQUEST_TIMEOUT,
+            exchange,
+            witnesses,
+            suspects,
+            legacy_witnesses: Default::default(),
+            reports: [[PeerStatus::Responsive; OPERATOR_COUNT]; OPERATOR_COUNT],
+            polled_witness: None,
+            poll_count: 0,
         };
+        witnesses.iter().for_each(|witness| query.ask_witness(witness));
+        query
     }
-    suspects
+
+    /// Returns the suspects that every witness has last reported as stalled or silent.
+    pub fn list_stalled(&self) -> OperatorSet {
+        let is_stalled = |suspect: &OperatorIndex| {
+            self.witnesses.iter().all(|it| self.get_status(it, *suspect) >= PeerStatus::Stalled)
+        };
+        self.suspects.iter().filter(is_stalled).collect()
+    }
+
+    /// Returns all suspects once every witness has reported all as silent, and none before.
+    pub fn list_outages(&self) -> OperatorSet {
+        if self.list_undecided().is_empty() { self.suspects } else { OperatorSet::default() }
+    }
+
+    /// Returns the query when a report has changed, and `None` at the operation's deadline.
+    pub async fn wait_for_change(mut self: Box<Self>) -> Option<Box<Self>> {
+        loop {
+            let (witness, result) = match self.exchange.wait_for_event_until(self.poll_time).await {
+                Some(Event::Reply(OperatorReply { operator, result, .. })) => (operator, result),
+                Some(Event::Deadline) => return None,
+                Some(Event::Stall | Event::Retry) => continue,
+                None => {
+                    self.poll_next_witness();
+                    continue;
+                }
+            };
+            let offset = witness.to_offset();
+            let report = match result {
+                Ok(Response::PeerStatuses(statuses)) => statuses,
+                Ok(Response::SilentOperators(is_silent)) => {
+                    is_silent.map(|it| if it { PeerStatus::Silent } else { PeerStatus::Responsive })
+                }
+                Err(Failure::Refused(Refusal::InvalidRequest(_)))
+                    if !self.legacy_witnesses[offset] =>
+                {
+                    self.legacy_witnesses[offset] = true;
+                    self.ask_witness(witness);
+                    continue;
+                }
+                _ => continue,
+            };
+            let was_polled = self.polled_witness.take_if(|it| *it == witness).is_some();
+            if std::mem::replace(&mut self.reports[offset], report) != report {
+                for other in self.list_undecided().iter().filter(|it| was_polled && *it != witness)
+                {
+                    self.ask_witness(other);
+                }
+                return Some(self);
+            }
+        }
+    }
+
+    fn poll_next_witness(&mut self) {
+        let candidates = self.list_undecided();
+        self.polled_witness = candidates.iter().cycle().nth(self.poll_count);
+        self.poll_count += 1;
+        self.poll_time = self.exchange.get_time() + REQUEST_TIMEOUT;
+        self.polled_witness.into_iter().for_each(|witness| self.ask_witness(witness));
+    }
+
+    fn ask_witness(&mut self, witness: OperatorIndex) {
+        let account = self.exchange.operation.account;
+        let request = match self.legacy_witnesses[witness.to_offset()] {
+            true => Request::GetSilentOperators(account),
+            false => Request::GetPeerStatuses(account),
+        };
+        if self.exchange.list_due().contains(witness) {
+            self.exchange.send(witness, &encode(&request));
+        }
+    }
+
+    /// Returns the witnesses that have not reported every suspect as silent.
+    fn list_undecided(&self) -> OperatorSet {
+        let is_undecided = |witness: &OperatorIndex| {
+            self.suspects.iter().any(|it| self.get_status(*witness, it) != PeerStatus::Silent)
+        };
+        self.witnesses.iter().filter(is_undecided).collect()
+    }
+
+    fn get_status(&self, witness: OperatorIndex, suspect: OperatorIndex) -> PeerStatus {
+        self.reports[witness.to_offset()][suspect.to_offset()]
+    }
 }

@@ -16,6 +16,7 @@ pub(super) struct State {
     /// The operators that the client may contact.
     pub contacted: OperatorSet,
     pub operators: [OperatorState; OPERATOR_COUNT],
+    pub start_time: Duration,
     pub phase: Phase,
     pub context: Context,
     /// Whether the timestamp of `context` is close to the operators' time.
@@ -28,6 +29,8 @@ pub(super) struct State {
     pub requires_all_answers: bool,
     /// The operators that all members of a rejection have reported as silent, once they are asked.
     pub outages: Option<OperatorSet>,
+    /// The operators whose heartbeats time out at all members, by their latest reports.
+    pub stalled: OperatorSet,
     /// The only operator that a rejection by the four others has awaited beyond its silence timeout.
     pub awaited_operator: Option<OperatorIndex>,
     /// Whether an evaluation has arrived since the last search.
@@ -68,6 +71,10 @@ pub(super) struct OperatorState {
     pub last_carrier_time: Option<Duration>,
     /// When it will have sent nothing for three round trips.
     pub silence_timeout: Option<Duration>,
+    /// Whether a hint that only a running node sends has arrived since its last reply.
+    pub has_hint: bool,
+    /// Whether one of them has said that the node sheds datagrams.
+    pub is_shedding: bool,
     /// The latest reply. It stays while the request is repeated.
     pub reply: Option<Reply>,
     /// The latest version tag and its context. It outlasts the release of a reservation.
@@ -145,6 +152,7 @@ impl State {
         Self {
             contacted,
             operators: Default::default(),
+            start_time: Duration::ZERO,
             phase: Phase::Waiting,
             context,
             is_timestamp_fresh: true,
@@ -152,6 +160,7 @@ impl State {
             used_keys: Vec::new(),
             requires_all_answers: false,
             outages: None,
+            stalled: OperatorSet::default(),
             awaited_operator: None,
             has_new_evaluation: false,
             has_disagreement: false,

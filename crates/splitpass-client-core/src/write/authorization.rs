@@ -121,6 +121,7 @@ async fn authorize_by_evidence(
     invalid_error: ClientError,
 ) -> Result<Certified<Authorization>, ClientError> {
     let mut exchange = Exchange::new(operation.clone());
+    exchange.expect_write(intent.kind);
     let mut signatures = SignatureCollector::default();
     let (mut expiry, mut ticket_refusals) = (None, TicketRefusals::default());
     let (mut event, mut requested_epochs) = (Event::Retry, Vec::new());

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::RngExt as _;
 use splitpass_client_core::Carrier;
 use splitpass_client_core::delivery::{
-    Conditions, ConnectionPolicy, Mode, Output, RequestKind, Scheduler, Transmit,
+    Conditions, ConnectionPolicy, Delivery, Mode, Output, RequestKind, Scheduler, Transmit,
 };
 use splitpass_protocol::transport::{ReplyBody, ReplyPacket, RequestPacket};
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
@@ -20,6 +20,10 @@ const MIN_COMMIT_TIMEOUT: Duration = Duration::from_secs(4);
 const LINGER_DURATION: Duration = Duration::from_millis(500);
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(1750);
 const LAST_CARRIER_TIMEOUT: Duration = Duration::from_millis(750);
+const CONNECTION_DELAY: Duration = Duration::from_millis(600);
+const FIRST_RETRY_TIMEOUT: Duration = Duration::from_millis(1250);
+/// Nodes report a peer as stalled after this time.
+const STALL_DELAY: Duration = Duration::from_millis(2500);
 /// Nodes report a peer as silent after this time.
 const OUTAGE_DELAY: Duration = Duration::from_secs(10);
 
@@ -184,10 +188,10 @@ impl Login {
             self.search_time = Some(world.now);
             if self.kind.is_correct() {
                 self.scheduler.begin_round(world.now);
-            } else {
-                self.scheduler.conditions.connection_policy =
-                    ConnectionPolicy::From(self.deadline - TIMEOUT / 3);
             }
+        }
+        if let (LoginKind::Typo, Some(search_time)) = (self.kind, self.search_time) {
+            self.schedule_connections(world, search_time);
         }
         if self.search_time.is_some() && self.kind.is_correct() {
             self.submit_requests(world, Request::Finish, |it, _| it.stage == Stage::Evaluated);
@@ -205,6 +209,29 @@ impl Login {
                 self.begin_write(world);
             }
         }
+    }
+
+    /// Sets when the operators that have not evaluated a wrong password get connections.
+    fn schedule_connections(&mut self, world: &World, search_time: Duration) {
+        let has_four = self.count_operators(|it| it.stage == Stage::Evaluated) > THRESHOLD;
+        let is_shedding = |it: &Delivery| it.silence.is_shed[Carrier::Datagram as usize];
+        let has_shedding_node = self.scheduler.deliveries.iter().any(is_shedding);
+        let times = std::array::from_fn(|operator| {
+            let delivery = &self.scheduler.deliveries[operator];
+            let is_stalled = world.scenario.has_been_paused(operator, world.now, STALL_DELAY);
+            let is_running = delivery.silence.has_hint || delivery.reply_carrier.is_some();
+            match (is_stalled, is_running) {
+                (true, false) if has_four => Duration::MAX,
+                _ if is_shedding(delivery) || is_stalled && has_shedding_node => {
+                    self.start_time + TIMEOUT / 3 * 2
+                }
+                (false, false) => {
+                    (search_time + CONNECTION_DELAY).max(self.start_time + FIRST_RETRY_TIMEOUT)
+                }
+                _ => self.start_time + TIMEOUT / 3,
+            }
+        });
+        self.scheduler.conditions.connection_policy = ConnectionPolicy::Scheduled(times);
     }
 
     /// Replaces the login's cleanup by the write, which takes over its idle connections.
@@ -235,6 +262,7 @@ impl Login {
                 let request = self.write_time.map_or(Request::Start, |_| Request::HttpsWrite);
                 self.submit_requests(world, request, |it, operator| {
                     it.stage != Stage::Evaluated
+                        && !(it.has_signed && request == Request::Start)
                         && !it.has_acknowledged_write
                         && due_times[operator] <= Some(now)
                 });

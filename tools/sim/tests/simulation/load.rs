@@ -250,3 +250,14 @@ fn writes_that_need_new_connections_get_replies_in_an_overload() {
 fn writes_on_the_connections_of_their_logins_get_replies_in_an_overload() {
     assert_eq!(count_unknown_outcomes(Carrier::Https), 0);
 }
+
+#[test]
+fn no_login_fails_two_seconds_after_an_outage_of_five_nodes_on_one_core() {
+    let scenario = build_shared_core_scenario().with_peak_load(0..24, 0.16);
+    let scenario = (0..3).fold(scenario, |it, operator| it.with_fault(operator, 0..11, 0.0));
+    let report = run_load(&scenario, 1);
+    let latencies = report.get_interval(20..24).latencies;
+    assert!(latencies.len() > 1000 && Interval::count_failures(&latencies) == 0);
+    let failure_count = Interval::count_failures(&report.get_interval(13..20).latencies);
+    assert_eq!(failure_count, 0, "logins fail 2 s after the outage");
+}

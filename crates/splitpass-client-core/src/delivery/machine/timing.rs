@@ -143,6 +143,7 @@ impl Delivery {
         let timeout_count = self.pending.map_or(0, |pending| pending.timeout_count);
         let mut timeout = self.get_timeout(carrier, conditions);
         let [relay, _, https] = request.schedules;
+        let lacks_one_reply = conditions.reply_count == THRESHOLD - 1;
         // A connection during congestion excludes no operator, so another one follows it.
         let connection_time = (self.silence.connection)
             .filter(|_| is_congested || self.silence.last_carrier_time.is_some())
@@ -232,6 +233,15 @@ impl Delivery {
             }
             // In an overload an unanswered retry was shed, and its copy would be too.
             (Datagram, _) if conditions.has_shed_datagram && timeout_count > 0 => return None,
+            // Three silent operators are rarely due to loss, and copies would sustain an overload.
+            // A login that two have answered still sends the third copy, which raises its rank.
+            (Datagram, _)
+                if conditions.reply_count < THRESHOLD
+                    && !request.kind.is_for_document()
+                    && (timeout_count > 0 || count >= 2 + u32::from(lacks_one_reply)) =>
+            {
+                return None;
+            }
             // A node takes the third copy of a first request to mean that its client needs the reply.
             (Datagram, _) if !is_blocked && count >= 2 && request.packet.get_id().counter == 0 => {
                 return None;

@@ -12,9 +12,7 @@ use std::time::Duration;
 use splitpass_protocol::THRESHOLD;
 use splitpass_protocol::subsets::{OperatorSet, select_by_rank};
 
-pub(super) use self::rejection::{
-    REPETITION_TIMEOUT, find_awaited_operator, select_connection_policy,
-};
+pub(super) use self::rejection::{REPETITION_TIMEOUT, find_awaited_operator, get_connection_time};
 use super::state::{OperatorState, Phase, Reply, Stage, State};
 use crate::delivery::Reachability;
 use crate::delivery::timers::{REQUEST_TIMEOUT, scale};
@@ -181,16 +179,23 @@ fn select_retry(state: &State, now: Duration) -> Retry {
     let has_reply = |reply| !state.list_operators(|it| it.reply == Some(reply)).is_empty();
     let is_epoch_refused =
         !state.list_operators(|it| it.get_current_reply() == Some(Reply::StaleEpochs)).is_empty();
+    let signers = state.list_operators(|it| {
+        it.get_current_reply() == Some(Reply::Accepted)
+            && it.offer.as_ref().is_some_and(|offer| matches!(offer.stage, Stage::Finished))
+    });
+    // A sync and new signatures would not help, and would spread an overload to the other operators.
+    let lacks_only_replies = signers.count() < THRESHOLD
+        && (state.operators.iter()).all(|it| it.reply.is_none_or(|it| it == Reply::Accepted));
     let needs_sync = state.has_disagreement
         || is_epoch_refused
-        || state.is_opened
+        || state.is_opened && !lacks_only_replies
         || state.rejection.is_some() && has_reply(Reply::Unusable);
     let due =
         state.list_operators(|it| it.reachability.get_due_time().is_none_or(|time| time <= now));
     // An unknown key becomes usable once three operators' replies confirm the new cluster.json.
     let needs_all = needs_sync || has_reply(Reply::Unusable);
     Retry {
-        operators: if needs_all { due } else { due - state.list_evaluated() },
+        operators: if needs_all { due } else { due - state.list_evaluated() - signers },
         needs_sync,
         // A new timestamp loses the login's rank among those that wait, and discards evaluations
         // that already count as a guess.

@@ -11,8 +11,8 @@ use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::{OperatorIndex, THRESHOLD};
 
 use super::{Action, KeyChange, MIN_RETRY_AFTER_S, Verdict, list_releasable};
+use crate::delivery::Reachability;
 use crate::delivery::timers::{CONNECTION_DELAY, REQUEST_TIMEOUT, scale};
-use crate::delivery::{ConnectionPolicy, Reachability};
 use crate::login::state::{OperatorState, Rejection, Reply, State};
 
 /// How long after the third evaluation a rejection waits for an operator that has never replied.
@@ -24,6 +24,8 @@ pub(in crate::login) const REPETITION_TIMEOUT: Duration = scale(REQUEST_TIMEOUT,
 /// How long it waits after the request began to use the last carrier, which a slow search or a relay
 /// can delay. It covers a round trip and a start that waits for capacity.
 const LAST_CARRIER_TIMEOUT: Duration = scale(REQUEST_TIMEOUT, 3, 4);
+/// How long after the login's start a slow node has had its chance to answer a retry.
+const FIRST_RETRY_TIMEOUT: Duration = scale(REQUEST_TIMEOUT, 5, 4);
 
 /// What is known about an operator whose evaluation a rejected search lacked.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -101,27 +103,39 @@ pub(super) fn select_verdict(
     Some(Verdict::Throttled { retry_after_s })
 }
 
-/// Returns when the absent operators get connections, which a verdict needs unless they have an outage.
+/// Returns when an absent operator gets a connection, which a verdict needs unless four members miss
+/// its heartbeats.
 ///
-/// Most rejections are typos, and most silent operators are slow or paused. So it is after a third
-/// of the timeout, unless a lie is likely or a refused connection could end the wait. Any later, and
-/// two liars could reject a password beside an operator with a slow connection.
-pub(in crate::login) fn select_connection_policy(
+/// Most rejections are typos, and a connection burdens a slow node. So one that is known to be slow gets
+/// it late. Any other may be an honest operator whose UDP is blocked, and needs the whole timeout.
+pub(in crate::login) fn get_connection_time(
     state: &State,
+    index: OperatorIndex,
+    rejection: Rejection,
     timeout: Duration,
-) -> ConnectionPolicy {
-    let Some(rejection) = state.rejection else { return ConnectionPolicy::Quorum };
-    let needs_connection =
-        |index| has_outage(state, index) && get_outage_time(state, index, rejection).is_none();
+) -> Duration {
+    let operator = state.get_operator(index);
     let last_time = rejection.deadline.saturating_sub(REQUEST_TIMEOUT.max(timeout / 3));
-    ConnectionPolicy::From(if (state.contacted - rejection.members).iter().any(needs_connection) {
+    // The members' reports get time to arrive.
+    let report_time = rejection.end_time + CONNECTION_DELAY;
+    let is_stalled = state.stalled.contains(index);
+    // A retry will probably get the evaluation of an operator that sheds, and so a fourth member.
+    let awaits_retry = (state.contacted - rejection.members)
+        .iter()
+        .any(|it| state.get_operator(it).is_shedding && (it == index || is_stalled));
+    last_time.min(if get_outage_time(state, index, rejection).is_some() {
+        return Duration::MAX;
+    } else if has_outage(state, index) {
+        // A refused connection could end the wait.
         Duration::ZERO
     } else if !rejection.is_consistent || state.requires_all_answers {
-        last_time.min(rejection.first_start_time + CONNECTION_DELAY)
+        rejection.first_start_time + CONNECTION_DELAY
+    } else if awaits_retry {
+        last_time
+    } else if is_stalled || operator.has_hint || operator.reply.is_some() {
+        report_time.max(rejection.deadline.saturating_sub(timeout / 3 * 2))
     } else {
-        // After a slow search the members' reports get time to arrive.
-        let time = rejection.deadline.saturating_sub(timeout / 3 * 2);
-        last_time.min(time.max(rejection.end_time + CONNECTION_DELAY))
+        report_time.max(state.start_time + FIRST_RETRY_TIMEOUT)
     })
 }
 
@@ -145,7 +159,7 @@ fn get_query_time(state: &State, rejection: Rejection) -> Option<Duration> {
     let is_useful =
         |it: &OperatorState| is_silent(it) && !is_awaited_until_timeout(state, it, rejection);
     let delay =
-        if rejection.members.count() > THRESHOLD { Duration::ZERO } else { CONNECTION_DELAY };
+        if rejection.members.count() > THRESHOLD { Duration::ZERO } else { CONNECTION_DELAY / 2 };
     (state.outages.is_none() && !state.list_operators(is_useful).is_empty())
         .then_some(rejection.first_start_time + delay)
 }
@@ -154,15 +168,19 @@ fn has_outage(state: &State, index: OperatorIndex) -> bool {
     state.outages.is_some_and(|outages| outages.contains(index))
 }
 
-/// Returns when four members' reports of an outage exclude the operator, if it sends nothing until then.
+/// Returns when four members' reports exclude the operator, if it sends nothing until then. After a
+/// stall of under 10 s that is the deadline.
 fn get_outage_time(state: &State, index: OperatorIndex, rejection: Rejection) -> Option<Duration> {
     let operator = state.get_operator(index);
-    operator.silence_timeout.filter(|_| {
+    let time = operator.silence_timeout.filter(|_| {
         rejection.members.count() > THRESHOLD
-            && has_outage(state, index)
             && operator.reply.is_none()
             && !is_awaited_until_timeout(state, operator, rejection)
-    })
+    })?;
+    match has_outage(state, index) {
+        true => Some(time),
+        false => state.stalled.contains(index).then_some(time.max(rejection.deadline)),
+    }
 }
 
 fn classify_operator(

@@ -25,18 +25,6 @@ fn ten_times_the_capacity_through_a_relay_leaves_it_to_logins() {
     assert!(fraction >= 0.9, "the goodput through a relay is below 90% of the capacity");
 }
 
-#[test]
-#[should_panic(expected = "logins fail 2 s after the outage")]
-fn no_login_fails_two_seconds_after_an_outage_of_five_nodes_on_one_core() {
-    let scenario = build_shared_core_scenario().with_peak_load(0..24, 0.16);
-    let scenario = (0..3).fold(scenario, |it, operator| it.with_fault(operator, 0..11, 0.0));
-    let report = run_load(&scenario, 1);
-    let latencies = report.get_interval(20..24).latencies;
-    assert!(latencies.len() > 1000 && Interval::count_failures(&latencies) == 0);
-    let failure_count = Interval::count_failures(&report.get_interval(13..20).latencies);
-    assert_eq!(failure_count, 0, "logins fail 2 s after the outage");
-}
-
 /// Handshakes make the capacity for such logins about a third of the nominal one.
 #[test]
 #[should_panic(expected = "returning devices fail in an overload by handshakes")]

@@ -1,19 +1,22 @@
 //! Rejections by four operators, beside a fifth that is slow or out of service.
 
+use splitpass_protocol::message::PeerStatus;
+
 use super::*;
 
 /// The silence after which operators report an outage, and one round of heartbeats.
 pub(crate) const OUTAGE_DURATION: Duration = Duration::from_secs(13);
 
 /// Makes operators 1 and 2 send another account's envelope, and report an outage of operator 5.
-fn install_liars(fixture: &Fixture) {
+pub(crate) fn install_liars(fixture: &Fixture) {
     let liars = &OperatorIndex::ALL[..2];
     let coalition = Coalition::new(fixture, liars, Behavior::ForeignEnvelope);
     fixture.network.set_interceptor(move |network, call| {
         let is_liar = call.source == Host::Client && liars.contains(&call.destination.operator);
         let edit_reply = move |bytes: Vec<u8>| match decode::<Reply>(&bytes) {
-            Ok(reply @ Reply { result: Ok(Response::SilentOperators(_)), .. }) if is_liar => {
-                encode(&Reply { result: Ok(Response::SilentOperators([true; 5])), ..reply })
+            Ok(reply @ Reply { result: Ok(Response::PeerStatuses(_)), .. }) if is_liar => {
+                let result = Ok(Response::PeerStatuses([PeerStatus::Silent; 5]));
+                encode(&Reply { result, ..reply })
             }
             _ => bytes,
         };
@@ -52,13 +55,21 @@ fn wrong_password_waits_for_a_silent_operator_only_until_the_others_report_its_o
     assert_eq!(measure_rejection(), TIMEOUT);
     fixture.advance_time(OUTAGE_DURATION - TIMEOUT);
     assert!(measure_rejection() < 2 * SECOND);
-    // An earlier release refuses the question, which must not change the verdict.
-    fixture.edit_replies(|operator, reply| {
-        if operator == 1 && matches!(reply.result, Ok(Response::SilentOperators(_))) {
-            reply.result = Err(Refusal::InvalidRequest("unknown variant".to_owned()));
-        }
-    });
-    assert_eq!(measure_rejection(), TIMEOUT);
+    // Release 0.4.1 refuses the first question. A refusal of both must not change the verdict.
+    for refuses_both in [false, true] {
+        fixture.edit_replies(move |operator, reply| {
+            let is_refused = match reply.result {
+                Ok(Response::PeerStatuses(_)) => true,
+                Ok(Response::SilentOperators(_)) => refuses_both,
+                _ => false,
+            };
+            if operator == 1 && is_refused {
+                reply.result = Err(Refusal::InvalidRequest("unknown variant".to_owned()));
+            }
+        });
+        let duration = measure_rejection();
+        assert!(if refuses_both { duration == TIMEOUT } else { duration < SECOND }, "{duration:?}");
+    }
 }
 
 #[test]

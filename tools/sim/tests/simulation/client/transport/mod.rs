@@ -5,6 +5,7 @@ mod downloads;
 mod forward_secrecy;
 mod hints;
 mod pages;
+mod rejections;
 mod relays;
 mod replays;
 mod routes;

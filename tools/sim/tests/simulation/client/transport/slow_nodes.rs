@@ -1,10 +1,8 @@
 //! Slow and paused nodes get no connections and few copies, and blocked UDP still fails no login.
 
 use itertools::{Itertools as _, iproduct};
-use splitpass_sim::malicious::{Behavior, Coalition};
 
 use super::*;
-use crate::client::login::outages::OUTAGE_DURATION;
 
 const ROUND_TRIPS_MS: [u32; 5] = [10, 20, 35, 50, 100];
 /// Two datagrams to each operator.
@@ -112,6 +110,37 @@ fn login_without_a_quorum_sends_overloaded_nodes_few_datagrams_and_no_connection
     }
 }
 
+/// A healthy node receives two datagrams and sends two.
+#[test]
+fn two_shedding_nodes_beside_a_paused_one_receive_at_most_four_datagrams_and_silent_ones_six() {
+    for (seed, (fault, max_count)) in iproduct!(0..8, [(Fault::Shedding, 4), (Fault::Paused, 6)]) {
+        let fixture = Fixture::new(seed);
+        fixture.set_round_trips(ROUND_TRIPS_MS);
+        let capture = inject_faults(&fixture, &[(1, Fault::Paused), (2, fault), (3, fault)]);
+        let client = fixture.create_routed_client(Udp::Open, None);
+        fixture.log_in_with(&client, PASSWORD, None).0.unwrap_err();
+        let counts = capture.list_receivers(Carrier::Datagram).into_iter().counts();
+        assert!(counts[&2].max(counts[&3]) <= max_count, "seed {seed}, {fault:?}: {counts:?}");
+        assert!(counts[&2] + counts[&3] <= 6 || max_count == 6, "seed {seed}: {counts:?}");
+    }
+}
+
+#[test]
+fn lost_finishes_cause_no_sync_and_no_request_to_operators_that_have_signed() {
+    let fixture = Fixture::new(11);
+    let capture = fixture.intercept_packets(|network, it| {
+        match (it.destination.operator.get(), get_counter(&it)) {
+            (1, _) | (2 | 3, 1) => drop_packet(),
+            _ => network.transmit_packet(it),
+        }
+    });
+    fixture.edit_replies(|_, _| {});
+    assert!(fixture.measure_login(&fixture.client) > SECOND);
+    let counts = capture.list_receivers(Carrier::Datagram).into_iter().counts();
+    assert_eq!([counts[&4], counts[&5]], [2, 2]);
+    assert!(fixture.list_starts().iter().map(|start| start.sync).dedup().eq([false]));
+}
+
 #[test]
 fn third_slow_operator_gets_no_connection_within_a_third_of_the_timeout() {
     let fixture = Fixture::new(1);
@@ -135,6 +164,39 @@ fn login_without_a_quorum_connects_to_as_many_as_it_lacks_and_adds_one_for_each_
         let capture = inject_faults(&fixture, &faults);
         fixture.log_in(PASSWORD).0.unwrap_err();
         assert_eq!(list_connection_times(&capture), expected_times);
+    }
+}
+
+/// The availability promise allows three operators 6 s, of which the lease of a recent login takes 3.
+#[test]
+fn change_that_needs_a_connection_and_waits_for_a_lease_is_acknowledged_within_6_s() {
+    for blocked in 3..=5 {
+        let fixture = Fixture::new(blocked.into());
+        let faults = [(1, Fault::Paused), (2, Fault::Paused), (blocked, Fault::BlockedUdp)];
+        let (other_client, ack_times) =
+            (fixture.create_routed_client(Udp::Open, None), Arc::default());
+        inject_faults(&fixture, &faults);
+        fixture.measure_login(&other_client);
+        let (scheduler, times) =
+            (Arc::clone(&fixture.scheduler), Arc::<Mutex<Vec<_>>>::clone(&ack_times));
+        fixture.edit_replies(move |_, reply| {
+            if matches!(reply.result, Ok(Response::Write { .. })) {
+                times.lock().push(scheduler.get_elapsed_time());
+            }
+        });
+        let (client, start_time) =
+            (fixture.create_routed_client(Udp::Open, None), fixture.scheduler.get_elapsed_time());
+        let change = client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
+        let logins = async {
+            let request = SessionRequest::default();
+            while other_client.login(USERNAME, PASSWORD, &request, Default::default()).await.is_ok()
+            {
+                fixture.sleep(100 * MILLISECOND).await;
+            }
+        };
+        fixture.block_on(futures::future::join(change, logins)).0.unwrap();
+        let duration = *ack_times.lock().iter().max().unwrap() - start_time;
+        assert!(duration < 6 * SECOND, "operator {blocked} is blocked: {duration:?}");
     }
 }
 
@@ -170,93 +232,6 @@ fn correct_password_logs_in_wherever_udp_is_blocked_and_the_client_remembers_the
             durations[0] < 6 * SECOND && durations[1] < 3 * ROUND_TRIP,
             "blocked {blocked:?}, paused {paused:?}, has_history {has_history}: {durations:?}"
         );
-    }
-}
-
-#[test]
-fn two_liars_do_not_reject_the_password_where_udp_to_honest_operators_is_blocked_or_shed() {
-    for (blocked, is_shed) in iproduct!([&[5][..], &[4, 5]], [false, true]) {
-        let fixture = Fixture::new(5);
-        Coalition::new(&fixture, &OperatorIndex::ALL[..2], Behavior::ForeignEnvelope).install();
-        fixture.intercept_packets(move |network, it| {
-            match it.carrier == Carrier::Datagram
-                && blocked.contains(&it.destination.operator.get())
-            {
-                true if is_shed => answer_with_hint(&it, Hint::Overloaded),
-                true => drop_packet(),
-                false => network.transmit_packet(it),
-            }
-        });
-        fixture.measure_login(&fixture.client);
-    }
-}
-
-#[test]
-fn two_liars_do_not_reject_the_password_beside_an_operator_that_has_only_a_slow_connection() {
-    for delay_ms in [1500, 2500] {
-        let fixture = Fixture::new(5);
-        Coalition::new(&fixture, &OperatorIndex::ALL[..2], Behavior::ForeignEnvelope).install();
-        let scheduler = Arc::clone(&fixture.scheduler);
-        fixture.intercept_packets(move |network, it| {
-            let (is_fifth, network) = (it.destination == get_name(5), Arc::clone(network));
-            if is_fifth && it.carrier == Carrier::Datagram {
-                return drop_packet();
-            }
-            let delay = scheduler.sleep(delay_if(is_fifth, delay_ms * MILLISECOND));
-            delay.then(move |()| network.transmit_packet(it)).boxed()
-        });
-        let client = fixture.create_routed_client(Udp::Open, None);
-        assert_eq!(fixture.log_in_with(&client, PASSWORD, None).0.err(), None, "{delay_ms} ms");
-    }
-}
-
-#[test]
-fn wrong_password_is_reported_within_600_ms_and_without_a_connection_in_an_outage() {
-    for (operator, has_relay) in iproduct!(1..=5, [false, true]) {
-        let fixture = Fixture::new(6);
-        fixture.set_round_trips([8, 30, 60, 80, 110]);
-        fixture.pause(get_name(operator));
-        fixture.advance_time(OUTAGE_DURATION);
-        let relay = has_relay.then(|| fixture.network.add_relay(RelayBehavior::Honest));
-        let transport = has_relay.then_some(Carrier::Relay);
-        let client = fixture.configure_client(|it| (it.relay, it.transport) = (relay, transport));
-        let capture = fixture.capture_packets();
-        let (result, duration) =
-            fixture.log_in_with(&client.with_empty_route_cache(), "wrong", None);
-        assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);
-        assert!(duration < 600 * MILLISECOND, "operator {operator}, {has_relay}: {duration:?}");
-        assert_eq!(capture.list_receivers(Carrier::Https), [0; 0]);
-    }
-}
-
-#[test]
-fn wrong_password_opens_no_connection_if_the_outage_is_reported_while_it_waits() {
-    let fixture = Fixture::new(7);
-    fixture.pause(get_name(1));
-    fixture.advance_time(OUTAGE_DURATION - 4 * SECOND);
-    let capture = fixture.capture_packets();
-    let (result, duration) = fixture.log_in("wrong");
-    assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);
-    assert!((SECOND..6 * SECOND).contains(&duration), "{duration:?}");
-    assert_eq!(capture.list_receivers(Carrier::Https), [0; 0]);
-}
-
-/// Its peers miss the fifth operator, but it answers the client within three round trips, or sheds.
-#[test]
-fn two_liars_do_not_reject_the_password_beside_a_partitioned_operator_that_sends_anything() {
-    for is_shed in [false, true] {
-        let fixture = Fixture::new(8);
-        Coalition::new(&fixture, &OperatorIndex::ALL[..2], Behavior::ForeignEnvelope).install();
-        fixture.partition(&[get_name(5)]);
-        fixture.advance_time(OUTAGE_DURATION);
-        fixture.set_round_trips([150, 150, 150, 150, if is_shed { 150 } else { 430 }]);
-        fixture.intercept_packets(move |network, it| {
-            match is_shed && it.destination == get_name(5) && get_counter(&it) == 0 {
-                true => answer_with_hint(&it, Hint::Overloaded),
-                false => network.transmit_packet(it),
-            }
-        });
-        fixture.measure_login(&fixture.create_routed_client(Udp::Open, None));
     }
 }
 
