@@ -12,7 +12,7 @@ use splitpass_client::{
 };
 use splitpass_protocol::cluster::{ClusterDocument, parse_registrar_key};
 use splitpass_verifier::internal::read_creation_time;
-use splitpass_verifier::{LoginRequest, Verifier, VerifierConfig};
+use splitpass_verifier::{LoginRequest, Nonce, Verifier, VerifierConfig};
 
 use super::logins::build_session_id;
 use crate::config::{Config, read_text_file};
@@ -143,10 +143,15 @@ impl ClusterClient {
 
     /// Returns whether the password of a verified login is current.
     pub async fn is_current(&self, token: &Certified<SessionClaims>) -> Result<bool, ApiError> {
-        if self.verifier.is_leased(token.statement.nonce, &self.challenge_keys.load()) {
+        if self.is_leased(token.statement.nonce) {
             return Ok(true);
         }
         self.ask_operators(token).await
+    }
+
+    /// Returns whether the operators' lease shows that, for the verified login with `nonce`.
+    pub fn is_leased(&self, nonce: Nonce) -> bool {
+        self.verifier.is_leased(nonce, &self.challenge_keys.load())
     }
 
     /// As [`Self::is_current`], but also sees a write that has not been acknowledged.

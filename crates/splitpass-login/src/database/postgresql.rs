@@ -1,7 +1,7 @@
 //! PostgreSQL: a bounded pool of connections to the primary.
 //!
-//! Nothing depends on a connection's state, so a pooler in transaction mode works: each statement
-//! is unnamed by default, and runs in a transaction that sets its own isolation level and timeouts.
+//! By default nothing depends on a connection's state, so a pooler in transaction mode works: each
+//! statement is unnamed, and runs in a transaction that sets its own isolation level and timeouts.
 
 use std::collections::HashMap;
 use std::error::Error as _;
@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use const_format::concatcp;
+use const_format::{concatcp, str_replace};
 use futures::TryStreamExt as _;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -41,6 +41,14 @@ const BEGIN: &str = "BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL statement_t
 const BEGIN_CALL: &str = concatcp!(BEGIN, "; SET LOCAL plan_cache_mode = force_generic_plan");
 /// One locked row must not hold back the other calls of a batch.
 const BEGIN_BATCH: &str = concatcp!(BEGIN_CALL, "; SET LOCAL lock_timeout = 500");
+/// With `direct=true`, a connection has the settings of a batch, which then needs no `BEGIN`.
+const SET_UP_DIRECT: &str = str_replace!(
+    str_replace!(BEGIN_BATCH, "BEGIN", "SET SESSION CHARACTERISTICS AS TRANSACTION"),
+    "SET LOCAL",
+    "SET"
+);
+const BEGIN_DIRECT_CALL: &str = "BEGIN; SET LOCAL lock_timeout TO DEFAULT";
+const BEGIN_DIRECT: &str = concatcp!(BEGIN_DIRECT_CALL, "; SET LOCAL plan_cache_mode TO DEFAULT");
 const BEGIN_MIGRATION: &str = "BEGIN ISOLATION LEVEL READ COMMITTED;
     SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = 0; SET LOCAL tcp_user_timeout = 10000;
     SET LOCAL idle_in_transaction_session_timeout = 5000";
@@ -89,9 +97,10 @@ impl Pool {
     /// Returns a pool that occupies at most `size` of the server's connections.
     pub fn new(url: &str, size: usize) -> anyhow::Result<Self> {
         anyhow::ensure!(size >= 2, "databasePoolSize must be at least 2");
+        let options = parse_url(url)?;
         Ok(Self {
-            options: parse_url(url)?,
-            begin_sql: BEGIN,
+            begin_sql: if options.is_direct { BEGIN_DIRECT } else { BEGIN },
+            options,
             response_timeout: RESPONSE_TIMEOUT,
             // One is left for `SERVER_CHECK`, while the processes of all others still wait.
             permits: Arc::new(Semaphore::new(size - 1)),
@@ -103,7 +112,8 @@ impl Pool {
 
     /// Returns a pool whose statements may take any time.
     pub fn new_for_migration(url: &str) -> anyhow::Result<Self> {
-        let pool = Self::new(url, 2)?;
+        let mut pool = Self::new(url, 2)?;
+        pool.options.is_direct = false;
         Ok(Self { begin_sql: BEGIN_MIGRATION, response_timeout: Duration::MAX, ..pool })
     }
 
@@ -128,12 +138,16 @@ impl Pool {
     ) -> Result<Vec<Option<Row>>> {
         let (arrays, lease) = (collect_arrays(inputs), self.acquire(None).await?);
         let (client, parameters) = (lease.get_client(), encode_arrays(&arrays));
-        let begin_sql = if inputs.len() > 1 { BEGIN_BATCH } else { BEGIN_CALL };
-        let output = if self.options.prepares_batches {
+        let output = if self.options.is_direct {
             let (values, types): (Vec<_>, Vec<_>) = parameters.into_iter().unzip();
             let statement = lease.prepare(sql, &types).await?;
-            lease.run_pipelined(begin_sql, client.query_raw(&statement, values)).await
+            let query = client.query_raw(&statement, values);
+            match inputs.len() {
+                1 => lease.run_pipelined(BEGIN_DIRECT_CALL, query).await,
+                _ => lease.run_alone(query).await,
+            }
         } else {
+            let begin_sql = if inputs.len() > 1 { BEGIN_BATCH } else { BEGIN_CALL };
             lease.run_pipelined(begin_sql, client.query_typed_raw(sql, parameters)).await
         };
         assign_rows(output?, inputs.len())
@@ -221,6 +235,9 @@ impl Pool {
         } else if row.try_get(3)? {
             Err(fail("PostgreSQL has default_transaction_read_only = on"))
         } else {
+            if self.options.is_direct {
+                connection.client.batch_execute(SET_UP_DIRECT).await?;
+            }
             Ok(connection)
         }
     }
@@ -273,6 +290,16 @@ impl Lease {
             begin_result.and(output).and_then(|output| commit_result.map(|()| output))
         };
         self.wait_for(result).await
+    }
+
+    /// Runs `query` in an implicit transaction. Its rows end only after the commit.
+    async fn run_alone(
+        &self,
+        query: impl Future<Output = Result<RowStream, tokio_postgres::Error>>,
+    ) -> Result<Output> {
+        let output = self.wait_for(fetch_output(query)).await?;
+        self.is_in_transaction.store(false, Ordering::Relaxed);
+        Ok(output)
     }
 
     async fn prepare(&self, sql: &'static str, types: &[Type]) -> Result<Statement> {

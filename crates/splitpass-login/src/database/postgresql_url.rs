@@ -10,16 +10,16 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::tls::{TlsOptions, build_tls_config};
 
-const OWN_PARAMETERS: [&str; 6] = ["prepare", "ssl", "sslmode", "sslrootcert", "sslcert", "sslkey"];
+const OWN_PARAMETERS: [&str; 6] = ["direct", "ssl", "sslmode", "sslrootcert", "sslcert", "sslkey"];
 
 pub(super) struct ConnectionOptions {
     /// One for each host.
     pub configs: Vec<Config>,
     pub tls: MakeRustlsConnect,
-    /// Whether each connection keeps the plans of batched queries, which saves PostgreSQL a fifth of
-    /// its time at a peak. It is off, because PgBouncer in transaction mode would confuse their names
-    /// unless it has `max_prepared_statements`. Turn it on elsewhere: see `journal/login-database.md`.
-    pub prepares_batches: bool,
+    /// Whether each connection keeps its settings and the plans of batched queries, which saves
+    /// PostgreSQL a third of its time. It is off, because a pooler in transaction mode would mix them
+    /// up between connections. Turn it on elsewhere: see `journal/login-database.md`.
+    pub is_direct: bool,
 }
 
 /// Every `sslmode` but `disable` and `no-verify` requires a valid certificate for the host.
@@ -34,8 +34,8 @@ pub(super) fn parse_url(url: &str) -> anyhow::Result<ConnectionOptions> {
         |text| percent_encoding::utf8_percent_encode(text, percent_encoding::NON_ALPHANUMERIC);
     let query: Vec<_> =
         others.iter().map(|(name, value)| format!("{name}={}", encode(value))).collect();
-    let prepares_batches = own_parameters.remove("prepare").map_or(Ok(false), |text| text.parse());
-    let prepares_batches = prepares_batches.context("`prepare` in `database` is invalid")?;
+    let is_direct = own_parameters.remove("direct").map_or(Ok(false), |text| text.parse());
+    let is_direct = is_direct.context("`direct` in `database` is invalid")?;
     let get_parameter = |name: &str| own_parameters.get(name).map(|value| value.to_string());
     let mode = get_parameter("sslmode")
         .or_else(|| get_parameter("ssl"))
@@ -55,7 +55,7 @@ pub(super) fn parse_url(url: &str) -> anyhow::Result<ConnectionOptions> {
         identity_files: get_parameter("sslcert").zip(get_parameter("sslkey")),
     });
     let tls = MakeRustlsConnect::new(tls.context("cannot set up TLS for `database`")?);
-    Ok(ConnectionOptions { configs, tls, prepares_batches })
+    Ok(ConnectionOptions { configs, tls, is_direct })
 }
 
 /// Returns a URL for each host of `base`, which has no query.
@@ -100,7 +100,7 @@ mod tests {
         for (query, expected) in [
             ("sslmode=disable", SslMode::Disable),
             ("sslmode=prefer", SslMode::Require),
-            ("ssl=true&prepare=true", SslMode::Require),
+            ("ssl=true&direct=true", SslMode::Require),
         ] {
             let url = format!("postgres://login:a,%2Fb@first:1,[::1]:2/name?{query}");
             let configs = parse_url(&url).unwrap().configs;

@@ -217,7 +217,8 @@ fn unseal_request(service: &Service, text: &str) -> Option<PendingRequest> {
 
 fn issue_code(service: &Service, request: &AuthorizationRequest, session: &Session) -> String {
     let code = request.create_code(describe_login(session), rand::random(), get_time_ms());
-    service.seal(CODE_PURPOSE, &code)
+    let login_nonce = session.token.decode().ok().map(|token| token.statement.nonce);
+    service.seal(CODE_PURPOSE, &(code, login_nonce))
 }
 
 fn describe_login(session: &Session) -> Login<'_> {

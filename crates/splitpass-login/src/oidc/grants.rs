@@ -1,6 +1,7 @@
 //! The table `grants`: one row for each redeemed code, which all of its tokens need.
 
 use const_format::{concatcp, str_replace};
+use splitpass_verifier::Nonce;
 
 use super::rules::tokens::{AuthorizationCode, Grant, RefreshToken};
 use crate::accounts::{SESSION_COLUMNS, SESSION_CONDITION, Session, confirm_session};
@@ -50,22 +51,36 @@ const FIND_GRANT_SESSION: BatchQuery = define_read!(
     SESSION_CONDITION,
 );
 
+/// Returns the account of a valid session, to the first call for each grant.
+///
 /// The lock makes a concurrent logout see the new row, or this statement see the logout.
 const INSERT_GRANT: BatchQuery = BatchQuery {
-    postgresql: "WITH input AS (
-            SELECT * FROM unnest($1, $2, $3, $4)
-            WITH ORDINALITY AS input (session_id, id, client_id, expiry_time, index)),
+    postgresql: concatcp!(
+        "WITH input AS (
+            SELECT * FROM unnest($1, $2, $3, $4, $5)
+            WITH ORDINALITY AS input (session_id, id, client_id, expiry_time, time, index)),
         inserted AS (
             INSERT INTO grants (id, session_id, sid, account_id, client_id, expiry_time)
             SELECT id, session_id, session_id, account_id, client_id, expiry_time FROM input
-            CROSS JOIN LATERAL (SELECT account_id FROM sessions
-                WHERE id = input.session_id AND account_id IS NOT NULL FOR SHARE) AS session
-            ON CONFLICT DO NOTHING RETURNING id)
-        SELECT min(index) FROM (SELECT id, index FROM input UNION ALL SELECT id, NULL FROM inserted)
-            AS ids GROUP BY id HAVING count(*) > count(index)",
-    sqlite: "INSERT INTO grants (id, session_id, sid, account_id, client_id, expiry_time)
-        SELECT $2, id, id, account_id, $3, $4 FROM sessions WHERE id = $1 AND account_id IS NOT NULL
-        ON CONFLICT DO NOTHING RETURNING id",
+            CROSS JOIN LATERAL (SELECT account_id FROM ",
+        SESSION_TABLES,
+        " WHERE sessions.id = input.session_id AND sessions.expiry_time > input.time AND ",
+        SESSION_CONDITION,
+        " FOR SHARE OF sessions) AS session
+            ON CONFLICT DO NOTHING RETURNING id, account_id)
+        SELECT min(account_id) AS account_id, min(index) FROM (
+            SELECT id, NULL AS account_id, index FROM input
+            UNION ALL SELECT id, account_id, NULL FROM inserted
+        ) AS ids GROUP BY id HAVING count(*) > count(index)"
+    ),
+    sqlite: concatcp!(
+        "INSERT INTO grants (id, session_id, sid, account_id, client_id, expiry_time)
+        SELECT $2, $1, $1, account_id, $3, $4 FROM ",
+        SESSION_TABLES,
+        " WHERE sessions.id = $1 AND sessions.expiry_time > $5 AND ",
+        SESSION_CONDITION,
+        " ON CONFLICT DO NOTHING RETURNING account_id"
+    ),
 };
 
 const ROTATE_TOKEN: BatchQuery = BatchQuery {
@@ -94,27 +109,33 @@ impl GrantQueries {
     }
 }
 
-/// Returns the code's confirmed session, unless that has ended or the code was redeemed before.
+/// Returns the code's account, unless its session has ended or the code was redeemed before.
 ///
-/// The session is confirmed first, so an outage of the operators uses up no code.
+/// The session is confirmed first, so an outage of the operators uses up no code. The lease of the
+/// login with `login_nonce` confirms it without a query.
 pub async fn redeem_code(
     service: &Service,
     AuthorizationCode { grant, session_id, .. }: &AuthorizationCode,
-) -> Result<Option<Session>, ApiError> {
+    login_nonce: Option<Nonce>,
+) -> Result<Option<String>, ApiError> {
     let (queries, now) = (&service.oidc.queries, get_time_ms());
-    let row = queries.find_code_session.run(params![session_id, &grant.client_id, now]).await?;
-    let Some((row, session)) = row.as_ref().zip(confirm_row(service, row.as_ref()).await?) else {
-        return Ok(None);
-    };
+    let mut earliest_expiry_time = None::<i64>;
+    if !login_nonce.is_some_and(|nonce| service.accounts.cluster.is_leased(nonce)) {
+        let row = queries.find_code_session.run(params![session_id, &grant.client_id, now]).await?;
+        let Some((row, _)) = row.as_ref().zip(confirm_row(service, row.as_ref()).await?) else {
+            return Ok(None);
+        };
+        earliest_expiry_time = row.get("grant_expiry_time")?;
+    }
     let values =
-        params![session_id, grant.derive_id(), &grant.client_id, grant.get_expiry_time(now)];
-    if queries.insert_grant.run(values).await?.is_none() {
+        params![session_id, grant.derive_id(), &grant.client_id, grant.get_expiry_time(now), now];
+    let Some(row) = queries.insert_grant.run(values).await? else {
         // RFC 6749, section 4.1.2.
         revoke_grant(service, grant).await?;
         return Ok(None);
-    }
+    };
     // The new row suffices for the client's logout notice.
-    if row.get::<Option<i64>>("grant_expiry_time")?.is_some_and(|time| time < now) {
+    if earliest_expiry_time.is_some_and(|time| time < now) {
         let sql =
             "DELETE FROM grants WHERE session_id = $1 AND client_id = $2 AND expiry_time < $3";
         let result =
@@ -123,7 +144,7 @@ pub async fn redeem_code(
             log_error("cannot delete expired grants", &error.into());
         }
     }
-    Ok(Some(session))
+    Ok(Some(row.get("account_id")?))
 }
 
 /// Returns the confirmed session of `grant`, unless either has ended.

@@ -23,7 +23,6 @@ use super::rules::tokens::{
     RefreshToken, Scopes,
 };
 use super::{Settings, grants};
-use crate::accounts::Session;
 use crate::service::Service;
 use crate::time::get_time_ms;
 
@@ -41,7 +40,8 @@ struct ClientRequest<'a> {
 /// What a valid code or refresh token gives.
 struct Issuance {
     grant: Grant,
-    session: Session,
+    account_id: String,
+    session_id: String,
     nonce: Option<String>,
     refresh_token: Option<String>,
 }
@@ -161,16 +161,17 @@ impl<'a> ClientRequest<'a> {
     async fn redeem_code(&self, proof: Option<&Proof>) -> Result<Issuance> {
         let (service, thumbprint) = (self.service, get_thumbprint(proof));
         let code = service.unseal(CODE_PURPOSE, self.parameters.require("code")?);
-        let code: AuthorizationCode =
+        let (code, login_nonce): (AuthorizationCode, _) =
             code.ok_or_else(|| InvalidGrant.describe("the code is unknown"))?;
         code.check_redemption(&self.parameters, self.client, thumbprint, get_time_ms())?;
         self.use_proof(proof).await?;
-        let session = grants::redeem_code(service, &code).await?.ok_or_else(|| {
+        let account_id = grants::redeem_code(service, &code, login_nonce).await?.ok_or_else(|| {
             InvalidGrant.describe("the code has been used before, or its session has ended")
         })?;
         let token = code.grant.create_refresh_token(self.client, thumbprint, rand::random());
         let refresh_token = token.map(|token| self.seal_refresh_token(&token));
-        Ok(Issuance { grant: code.grant, session, nonce: code.nonce, refresh_token })
+        let AuthorizationCode { grant, session_id, nonce, .. } = code;
+        Ok(Issuance { grant, account_id, session_id, nonce, refresh_token })
     }
 
     async fn refresh(&self, proof: Option<&Proof>) -> Result<Issuance> {
@@ -189,7 +190,8 @@ impl<'a> ClientRequest<'a> {
             grants::revoke_grant(service, &grant).await?;
             return Err(InvalidGrant.describe("the refresh token has been replaced"));
         };
-        Ok(Issuance { grant, session, nonce: None, refresh_token: Some(refresh_token) })
+        let (account_id, session_id) = (session.account_id, session.id);
+        Ok(Issuance { grant, account_id, session_id, nonce: None, refresh_token: Some(refresh_token) })
     }
 
     /// Follows the checks of the code or token, so that no stranger can add rows.
@@ -203,11 +205,11 @@ impl<'a> ClientRequest<'a> {
     }
 
     fn build_response(&self, issuance: Issuance, proof: Option<&Proof>) -> Result<Response> {
-        let Issuance { grant, session, nonce, refresh_token } = issuance;
+        let Issuance { grant, account_id, session_id, nonce, refresh_token } = issuance;
         let (issuer, now) = (&self.service.config.origin, get_time_ms());
         let sign_id_token = || {
             let mut claims =
-                grant.build_id_token_claims(issuer, &session.account_id, &session.id, now);
+                grant.build_id_token_claims(issuer, &account_id, &session_id, now);
             claims.nonce = nonce.as_deref();
             self.settings.keys.sign(self.client.id_token_algorithm, ID_TOKEN_TYPE, &claims)
         };

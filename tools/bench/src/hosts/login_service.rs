@@ -34,7 +34,7 @@ pub(super) struct LoginArguments {
     /// Keys that replace those of login.json in this run, such as '{"databasePoolSize": 5}'.
     #[arg(long, value_name = "JSON", requires = "login_service")]
     login_config: Vec<Map<String, Value>>,
-    /// The query of the instances' database URL, such as prepare=true.
+    /// The query of the instances' database URL, such as direct=true.
     #[arg(long, value_name = "QUERY", default_value = "", hide_default_value = true)]
     database_options: String,
     /// The directory of PostgreSQL's server programs [default: PATH]

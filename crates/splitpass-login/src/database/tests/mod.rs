@@ -68,7 +68,7 @@ async fn sqlite_rolls_back_and_gives_each_call_of_a_batch_its_row() {
 #[tokio::test]
 async fn postgresql_rolls_back_and_gives_each_call_of_a_batch_its_row() {
     let server = TestServer::start("").await;
-    for (query, expected_plans) in [("", false), ("?prepare=true", true)] {
+    for (query, expected_plans) in [("", false), ("?direct=true", true)] {
         let database = create_database(&(server.get_url() + query).into()).await;
         database.execute("DELETE FROM items", params![]).await.unwrap();
         check_transactions_and_batches(database.clone()).await;

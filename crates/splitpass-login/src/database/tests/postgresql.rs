@@ -40,6 +40,24 @@ async fn each_statement_has_its_timeouts_and_isolation_level() {
 
 #[requires_program("postgres")]
 #[tokio::test]
+async fn direct_connection_gives_only_a_shared_statement_the_lock_timeout() {
+    const SETTINGS: &str = "SELECT concat_ws(' ', current_setting('statement_timeout'),
+        current_setting('transaction_isolation'), current_setting('lock_timeout'))";
+    let server = TestServer::start("default_transaction_isolation = serializable").await;
+    let database = create_database(&(server.get_url() + "?direct=true").into()).await;
+    let postgresql = const_format::concatcp!(SETTINGS, ", index FROM unnest($1) AS index");
+    let query = BatchQuery { postgresql, sqlite: "" };
+    let read_settings = |row: &Option<Row>| row.as_ref().unwrap().get::<String>(0).unwrap();
+    let rows = database.run_batch(query, &[params![1_i64], params![2_i64]]).await.unwrap();
+    assert_eq!(read_settings(&rows[0]), "5s read committed 500ms");
+    let rows = database.run_batch(query, &[params![1_i64]]).await.unwrap();
+    assert_eq!(read_settings(&rows[0]), "5s read committed 0");
+    let row = database.query_optional(SETTINGS, params![]).await.unwrap();
+    assert_eq!(read_settings(&row), "5s read committed 0");
+}
+
+#[requires_program("postgres")]
+#[tokio::test]
 async fn concurrent_calls_share_commits_and_an_invalid_one_fails_alone() {
     let (_server, database) = start_database("").await;
     let batcher = Batcher::new(&database, INSERT_ITEM);
@@ -119,12 +137,15 @@ async fn absent_standby_confirms_no_write_and_occupies_at_most_the_pool() {
 #[tokio::test]
 async fn commit_whose_wait_for_the_standby_is_cancelled_fails() {
     let (mut server, database) = start_database("client_min_messages = error").await;
+    let direct_database = create_database(&(server.get_url() + "?direct=true").into()).await;
     server.add_synchronous_standby().await.stop(Signal::QUIT);
-    let cancel_commit = async {
+    let cancel_commit = async || {
         let sql = WAITING_COMMITS.replace("SELECT", "SELECT pg_cancel_backend(pid)");
         wait_until("the commit waits", async || server.count_rows(&sql).await == 1).await;
     };
-    tokio::join!(set_item(&database, "key"), cancel_commit).0.unwrap_err();
+    tokio::join!(set_item(&database, "key"), cancel_commit()).0.unwrap_err();
+    let inputs = [params!["first", ""], params!["second", ""]];
+    assert!(tokio::join!(direct_database.run_batch(INSERT_ITEM, &inputs), cancel_commit()).0.is_err());
 }
 
 #[requires_program("postgres")]
