@@ -137,8 +137,8 @@ describe("import-users", () => {
         "2021-05-05T10:00:00+00",
       ),
       createCsv("id,email,disabled\n", "Y", "N", "NULL"),
-      createCsv("id,email,enabled\n", "n", "y", ""),
-      createCsv("id,email,is_active\n", "f", "t", ""),
+      createCsv("id,email,enabled\n", "n", "y", "1"),
+      createCsv("id,email,is_active\n", "f", "t", "yes"),
       createCsv("id,email,deactivated\n", "1", "0", ""),
       createCsv("id,email,banned_until\n", lockoutEnd, "2020-01-01 00:00:00+00", ""),
       createJson({ blocked: true }, { blocked: false }, {}),
@@ -158,11 +158,12 @@ describe("import-users", () => {
   });
 
   it("rejects a row whose ban it cannot read", async () => {
-    const rows = ["banned,,", ",nein,", ",,2958465", ",,31/12/99", ",,forever"];
+    const rows = ["banned,1,", ",nein,", ",1,2958465", ",1,31/12/99", ",1,forever", ",NULL,"];
     const csv = rows.map((flags, id) => `${id},${id}@example.com,${flags}\n`).join("");
     const result = await importUsers(`id,email,disabled,enabled,lockout_end\n${csv}`);
     assert.deepEqual([result.status, result.rows], [1, []]);
     assert.match(result.stderr ?? "", /:2: `disabled`.*:3: `enabled`.*:4: `lockout_end`/s);
+    assert.match(result.stderr ?? "", /:7: `enabled` is null/);
   });
 
   it("rejects a user with a second factor or a required action by name, unless that is ignored", async () => {
