@@ -21,6 +21,7 @@ mod program;
 mod sealing;
 mod secrets;
 mod service;
+mod threads;
 mod time;
 
 pub use self::program::run_program;

@@ -93,7 +93,7 @@ pub async fn run_jobs(service: Arc<Service>) {
     tokio::join!(
         repeat_job(service, "expiry", seconds(5), || cleanup::delete_expired_rows(service)),
         repeat_job(service, "accounts", seconds(1), || cleanup::clean_up_accounts(service)),
-        repeat_job(service, "cluster", seconds(10), adopt_updates),
+        repeat_job(service, "cluster", seconds(2), adopt_updates),
         crate::mail::deliver_messages(service),
         legacy_jobs,
     );

@@ -26,6 +26,7 @@ pub use self::store::{PERMANENT_LIFETIME_MS, Store};
 pub(crate) use self::value::params;
 pub use self::value::{FromValue, Row, Value};
 use crate::config::{Config, DatabaseLocation};
+use crate::threads::PacingExemption;
 
 /// Either a pool, in which each statement commits by itself, or the inside of a [`Transaction`].
 #[derive(Clone)]
@@ -34,7 +35,11 @@ pub struct Database(Backend);
 /// Rolls back unless it is committed.
 ///
 /// Until it ends, write only through it: SQLite has one connection for writes.
-pub struct Transaction(Database);
+pub struct Transaction {
+    database: Database,
+    /// Otherwise each statement would extend the transaction's locks by a wake interval.
+    _exemption: PacingExemption,
+}
 
 /// Why a statement failed. No variant holds a row or a parameter.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -132,7 +137,8 @@ impl Database {
 
     /// Starts a transaction, in which each statement sees all earlier commits.
     pub async fn begin(&self) -> Result<Transaction> {
-        Ok(Transaction(Self(match &self.0 {
+        let _exemption = PacingExemption::acquire();
+        let database = Self(match &self.0 {
             Backend::Sqlite(connections) => {
                 Backend::SqliteTransaction(Arc::new(connections.begin().await?))
             }
@@ -140,7 +146,8 @@ impl Database {
                 Backend::PostgresqlTransaction(Arc::new(pool.begin().await?))
             }
             _ => return Err(DatabaseError::Failed("transactions cannot be nested".to_owned())),
-        })))
+        });
+        Ok(Transaction { database, _exemption })
     }
 
     async fn open_location(location: &DatabaseLocation, pool_size: usize) -> anyhow::Result<Self> {
@@ -191,7 +198,7 @@ impl Database {
 impl Transaction {
     /// Returns once the changes are durable. Never call it after a statement has failed.
     pub async fn commit(self) -> Result<()> {
-        match &self.0.0 {
+        match &self.database.0 {
             Backend::PostgresqlTransaction(lease) => lease.commit().await,
             _ => self.run_script("COMMIT").await,
         }
@@ -217,7 +224,7 @@ impl Transaction {
 
     /// Runs statements that have no parameters.
     async fn run_script(&self, script: &'static str) -> Result<()> {
-        match &self.0.0 {
+        match &self.database.0 {
             Backend::SqliteTransaction(transaction) => transaction.run_script(script).await,
             Backend::PostgresqlTransaction(lease) => lease.run_script(script).await,
             _ => unreachable!("`begin` creates every transaction"),
@@ -235,6 +242,6 @@ impl Deref for Transaction {
     type Target = Database;
 
     fn deref(&self) -> &Database {
-        &self.0
+        &self.database
     }
 }

@@ -14,6 +14,7 @@ use std::time::Duration;
 use const_format::{concatcp, str_replace};
 use futures::TryStreamExt as _;
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 use tokio_postgres::error::SqlState;
@@ -65,6 +66,8 @@ const SERVER_CHECK: &str = "SELECT pg_is_in_recovery(), EXISTS (
 
 pub(super) struct Pool {
     options: ConnectionOptions,
+    /// Runs the connections. On a paced thread, each response would wait for its next wake-up.
+    runtime: Handle,
     begin_sql: &'static str,
     response_timeout: Duration,
     permits: Arc<Semaphore>,
@@ -101,6 +104,7 @@ impl Pool {
         Ok(Self {
             begin_sql: if options.is_direct { BEGIN_DIRECT } else { BEGIN },
             options,
+            runtime: Handle::current(),
             response_timeout: RESPONSE_TIMEOUT,
             // One is left for `SERVER_CHECK`, while the processes of all others still wait.
             permits: Arc::new(Semaphore::new(size - 1)),
@@ -209,8 +213,11 @@ impl Pool {
     }
 
     async fn open_connection(&self, config: &tokio_postgres::Config) -> Result<Connection> {
-        let (client, mut driver) = config.connect(self.options.tls.clone()).await?;
-        let task = tokio::spawn(async move {
+        let (config, tls) = (config.clone(), self.options.tls.clone());
+        let opening = self.runtime.spawn(async move { config.connect(tls).await });
+        let result = AbortOnDropHandle::new(opening).await;
+        let (client, mut driver) = result.map_err(|_| fail("the service is stopping"))??;
+        let task = self.runtime.spawn(async move {
             while let Some(Ok(message)) = poll_fn(|context| driver.poll_message(context)).await {
                 if is_unreplicated_commit(&message) {
                     return;
@@ -348,7 +355,7 @@ impl Drop for Lease {
         if !*self.is_in_transaction.get_mut() {
             return self.pool.release(connection);
         }
-        let (pool, runtime) = (Arc::clone(&self.pool), tokio::runtime::Handle::try_current());
+        let pool = Arc::clone(&self.pool);
         // A cancelled call's statement may still be running, so the permits stay taken.
         let roll_back = async move {
             let rollback = connection.client.batch_execute("ROLLBACK");
@@ -357,7 +364,7 @@ impl Drop for Lease {
             }
             drop(permits);
         };
-        drop(runtime.map(|runtime| runtime.spawn(roll_back)));
+        self.pool.runtime.spawn(roll_back);
     }
 }
 

@@ -1,4 +1,4 @@
-//! Accepts connections, and runs TLS and HTTP on them.
+//! Runs TLS and HTTP on a connection.
 
 use std::convert::Infallible;
 use std::io::Cursor;
@@ -20,22 +20,17 @@ use parking_lot::Mutex;
 use rustls::server::NoServerSessionStorage;
 use rustls::sign::SingleCertAndKey;
 use rustls::{CipherSuite, ServerConfig};
-use splitpass_server::service::{accept_connection, load_certified_key};
+use splitpass_server::service::load_certified_key;
 use tokio::io::{AsyncRead, AsyncReadExt as _, AsyncWrite, AsyncWriteExt as _};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::Handle;
+use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use super::Server;
-use super::requests::serve_request;
+use super::preface::PrefaceBuffer;
+use super::requests::{OVERLOAD_RETRY_DELAY, Peer, serve_request};
 use crate::config::TlsConfig;
 
-/// For each worker, in one pass through the scheduler's queue. Handshakes thus get only the time that
-/// logins in progress leave, and in an overload the kernel drops further connections at no cost.
-const HANDSHAKES_PER_PASS: usize = 2;
-/// Without it, the handshakes of refused logins would keep the workers busy, and the refusals on.
-const OVERLOAD_PASS_INTERVAL: Duration = Duration::from_millis(20);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A load balancer must be the one that closes an idle connection. Google's waits for 600 s.
 const PROXY_IDLE_TIMEOUT: Duration = Duration::from_secs(620);
@@ -73,67 +68,39 @@ pub fn load_tls_acceptor(files: &TlsConfig) -> anyhow::Result<TlsAcceptor> {
     Ok(TlsAcceptor::from(Arc::new(config)))
 }
 
-/// Serves `listener` until the service stops, and then those connections that the kernel has queued.
-pub async fn accept_connections(server: Arc<Server>, listener: TcpListener) {
-    let start_connection = |stream, address: std::net::SocketAddr| {
-        let Some(permit) = server.connections.try_acquire() else {
-            return server.refusals.increment("connection");
-        };
-        let task_server = Arc::clone(&server);
-        server.tasks.spawn(async move {
-            serve_connection(task_server, stream, address.ip().to_canonical()).await;
-            drop(permit);
-        });
-    };
-    let pass_size = HANDSHAKES_PER_PASS * Handle::current().metrics().num_workers();
-    let accept_all = async {
-        for count in (1..=pass_size).cycle() {
-            let (stream, address) = accept_connection(|| listener.accept()).await;
-            start_connection(stream, address);
-            if count == pass_size && server.service.config.tls.is_some() {
-                match server.overload.is_near_limit() {
-                    true => sleep(OVERLOAD_PASS_INTERVAL).await,
-                    false => tokio::task::yield_now().await,
-                }
-            }
-        }
-    };
-    server.service.shutdown.run_until_cancelled(accept_all).await;
-    // Closing the listener would reset them.
-    let Ok(listener) = listener.into_std() else { return };
-    while let Ok((stream, address)) = listener.accept() {
-        if let Ok(stream) = stream.set_nonblocking(true).and_then(|()| TcpStream::from_std(stream))
-        {
-            start_connection(stream, address);
-        }
-    }
-}
-
-async fn serve_connection(server: Arc<Server>, stream: TcpStream, address: IpAddr) {
+/// With `is_refused`, the connection can begin no login at first.
+pub async fn serve_connection(
+    server: Arc<Server>,
+    stream: TcpStream,
+    address: IpAddr,
+    is_refused: bool,
+) {
+    let refusal_end_time = is_refused.then(|| Instant::now() + OVERLOAD_RETRY_DELAY);
+    let peer = Peer { address, refusal_end_time };
     let Some(acceptor) = server.tls.load_full() else {
-        return serve_http(server, stream, address, false).await;
+        return serve_http(server, stream, peer, false).await;
     };
     // The state of a handshake is large, and an idle connection should not keep its memory.
     let handshake = Box::pin(timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)));
     if let Ok(Ok(stream)) = handshake.await {
         let is_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
-        serve_http(server, Box::new(stream), address, is_http2).await;
+        serve_http(server, Box::new(stream), peer, is_http2).await;
     }
 }
 
 async fn serve_http(
     server: Arc<Server>,
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
-    address: IpAddr,
+    peer: Peer,
     is_http2: bool,
 ) {
-    let has_proxy = server.service.config.tls.is_none() || server.is_trusted_proxy(address);
+    let has_proxy = server.service.config.tls.is_none() || server.is_trusted_proxy(peer.address);
     let state = Arc::new(ConnectionState {
         last_request_time: Mutex::new(None),
         is_closing: AtomicBool::new(false),
         is_reusable: AtomicBool::new(true),
         server,
-        address,
+        peer,
         has_proxy,
     });
     let create_service = || service_fn(|request| Box::pin(Arc::clone(&state).respond(request)));
@@ -144,7 +111,7 @@ async fn serve_http(
         let connection = http2::Builder::new(TokioExecutor::new())
             .max_concurrent_streams(MAX_STREAM_COUNT)
             .max_header_list_size(MAX_HEADER_BYTES)
-            .serve_connection(TokioIo::new(stream), create_service());
+            .serve_connection(TokioIo::new(PrefaceBuffer::new(stream)), create_service());
         return run_until(Box::pin(connection).as_mut(), end, |it| it.graceful_shutdown()).await;
     }
     let mut builder = http1::Builder::new();
@@ -186,7 +153,7 @@ async fn serve_http(
 /// What a connection's requests share.
 struct ConnectionState {
     server: Arc<Server>,
-    address: IpAddr,
+    peer: Peer,
     has_proxy: bool,
     last_request_time: Mutex<Option<Instant>>,
     is_closing: AtomicBool,
@@ -199,7 +166,7 @@ impl ConnectionState {
         *self.last_request_time.lock() = Some(Instant::now());
         let is_http11 = request.version() == Version::HTTP_11;
         self.is_reusable.store(false, Relaxed);
-        let mut response = serve_request(&self.server, self.address, request).await;
+        let mut response = serve_request(&self.server, self.peer, request).await;
         let headers = response.headers_mut();
         if is_http11 && self.is_closing.load(Relaxed) {
             headers.insert(CONNECTION, HeaderValue::from_static("close"));

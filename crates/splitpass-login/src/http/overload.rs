@@ -7,6 +7,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI32, AtomicUsize};
 use std::time::{Duration, Instant};
 
+use tokio::runtime::Handle;
+
 const PROBE_INTERVAL: Duration = Duration::from_millis(10);
 /// A login waits in the scheduler's queues about 30 times.
 const MAX_SCHEDULING_DELAY: Duration = Duration::from_millis(5);
@@ -20,7 +22,7 @@ const MIN_LEVEL: i32 = -20;
 const MAX_LEVEL: i32 = 200;
 
 /// The order in which requests are refused.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Priority {
     /// The first request after a password was typed, with which a login's work begins.
     Lookup,
@@ -39,31 +41,31 @@ pub struct OverloadControl {
 pub struct PendingRequest(Arc<OverloadControl>);
 
 impl OverloadControl {
-    /// Starts a thread that probes the current runtime until the result is dropped.
-    pub fn start() -> std::io::Result<Arc<Self>> {
-        let runtime = tokio::runtime::Handle::current();
-        let control = Arc::new(Self::new(runtime.metrics().num_workers()));
+    /// Starts a thread that probes `workers` in turn, until the result is dropped.
+    pub fn start(workers: Vec<Handle>) -> std::io::Result<Arc<Self>> {
+        let control = Arc::new(Self::new(workers.len()));
         let weak_control = Arc::downgrade(&control);
         std::thread::Builder::new().name("overload".to_owned()).spawn(move || {
-            let (metrics, mut last_park_count) = (runtime.metrics(), 0_u64);
-            while let Some(control) = weak_control.upgrade() {
-                let (start_time, (sender, receiver)) = (Instant::now(), std::sync::mpsc::channel());
-                // The task passes through the shared queue, and then through a worker's own.
-                runtime.spawn(async move {
+            let mut start_time = Instant::now();
+            for worker in workers.iter().cycle() {
+                let park_count = worker.metrics().worker_park_count(0);
+                std::thread::sleep(PROBE_INTERVAL.saturating_sub(start_time.elapsed()));
+                let Some(control) = weak_control.upgrade() else { return };
+                let (sender, receiver) = std::sync::mpsc::channel();
+                start_time = Instant::now();
+                // The task passes through the worker's queue for other threads, and then through its own.
+                worker.spawn(async move {
                     tokio::task::yield_now().await;
                     sender.send(())
                 });
                 let _ = receiver.recv();
-                // If a worker has run out of tasks, another process has caused the delay.
-                let park_count =
-                    (0..metrics.num_workers()).map(|it| metrics.worker_park_count(it)).sum();
-                let has_parked = std::mem::replace(&mut last_park_count, park_count) != park_count;
+                // If the worker has run out of tasks, another process has caused the delay.
+                let has_parked = worker.metrics().worker_park_count(0) != park_count;
                 control.record_probe(if has_parked {
                     Duration::ZERO
                 } else {
                     start_time.elapsed()
                 });
-                std::thread::sleep(PROBE_INTERVAL.saturating_sub(start_time.elapsed()));
             }
         })?;
         Ok(control)

@@ -30,7 +30,7 @@ pub enum Relay {
 }
 
 impl Relay {
-    pub fn start(service: &Service) -> anyhow::Result<Self> {
+    pub fn start(service: &Service, worker_count: usize) -> anyhow::Result<Self> {
         let config = &service.config;
         if let Some(url) = &config.relay {
             let url = format!("{}{RELAY_PATH}", url.as_str().trim_end_matches('/'));
@@ -46,7 +46,7 @@ impl Relay {
             cluster: (*service.accounts.cluster.get_document().cluster).clone(),
             relay_key: config.relay_key_file.as_deref().map(read_key).transpose()?,
             operations_per_second: NonZeroU32::new(operation_rate),
-            worker_count: tokio::runtime::Handle::current().metrics().num_workers(),
+            worker_count,
         })?))
     }
 

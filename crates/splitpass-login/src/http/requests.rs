@@ -33,7 +33,15 @@ use crate::secrets::create_secret;
 
 const MAX_BODY_BYTES: usize = 32 << 10;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
-const OVERLOAD_RETRY_SECONDS: u64 = 5;
+pub const OVERLOAD_RETRY_DELAY: Duration = Duration::from_secs(5);
+
+/// The other end of a connection.
+#[derive(Clone, Copy)]
+pub struct Peer {
+    pub address: IpAddr,
+    /// Until then, it can begin no login, because it has connected in an overload.
+    pub refusal_end_time: Option<tokio::time::Instant>,
+}
 
 /// The error code of a response, for the log. It is never text that a client chose.
 #[derive(Clone, Copy)]
@@ -66,15 +74,15 @@ enum Kind {
 
 pub async fn serve_request(
     server: &Arc<Server>,
-    peer_address: IpAddr,
+    peer: Peer,
     request: Request<Incoming>,
 ) -> Response {
     let (start_time, (head, body)) = (Instant::now(), request.into_parts());
     let (kind, uri, method) = (classify_request(&head), head.uri.clone(), head.method.clone());
     let has_origin = head.headers.contains_key(header::ORIGIN);
-    let source = find_source(server, peer_address, &head.headers);
+    let source = find_source(server, peer.address, &head.headers);
     let browser = Browser::new(&server.service.config, source, &head.headers);
-    let mut response = match admit_request(server, kind, &head, source) {
+    let mut response = match admit_request(server, kind, &head, (peer, source)) {
         None => run_handler(server, kind, (head, body), &browser).await,
         Some(refusal) => {
             // Closing a connection with unread bytes would reset it, and lose the response.
@@ -162,7 +170,12 @@ fn find_source(server: &Server, peer_address: IpAddr, headers: &HeaderMap) -> Ip
 }
 
 /// Returns the response to a refused request.
-fn admit_request(server: &Server, kind: Kind, head: &Parts, source: IpAddr) -> Option<Response> {
+fn admit_request(
+    server: &Server,
+    kind: Kind,
+    head: &Parts,
+    (peer, source): (Peer, IpAddr),
+) -> Option<Response> {
     let (limits, path) = (&server.source_limits, head.uri.path());
     let refuse = |code: ErrorCode, delay_seconds: u64| {
         Some(([(header::RETRY_AFTER, delay_seconds)], code).into_response())
@@ -185,9 +198,11 @@ fn admit_request(server: &Server, kind: Kind, head: &Parts, source: IpAddr) -> O
         "/api/lookup" => (Priority::Lookup, "lookup"),
         _ => (Priority::InProgress, "request"),
     };
-    if !server.overload.admits(priority) {
+    let is_refused = priority != Priority::InProgress
+        && peer.refusal_end_time.is_some_and(|time| tokio::time::Instant::now() < time);
+    if is_refused || !server.overload.admits(priority) {
         server.refusals.increment(label);
-        let mut refusal = refuse(ErrorCode::Unavailable, OVERLOAD_RETRY_SECONDS)?;
+        let mut refusal = refuse(ErrorCode::Unavailable, OVERLOAD_RETRY_DELAY.as_secs())?;
         refusal.extensions_mut().insert(Overloaded);
         return Some(refusal);
     }

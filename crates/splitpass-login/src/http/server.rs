@@ -1,6 +1,6 @@
 //! The server's state, routes, start and stop.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
@@ -16,7 +16,7 @@ use ipnet::IpNet;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use splitpass_server::service::{
-    ConnectionLimit, Monitored, bind_listener, contains_address, read_memory_limit_bytes,
+    ConnectionLimit, Monitored, contains_address, read_memory_limit_bytes,
     reserve_client_descriptors, serve_monitoring,
 };
 use tokio::net::TcpListener;
@@ -24,21 +24,21 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::task::TaskTracker;
 
 use super::assets::Assets;
-use super::connections::{CLOSE_TIMEOUT, accept_connections, load_tls_acceptor};
+use super::connections::{CLOSE_TIMEOUT, load_tls_acceptor};
 use super::device_cookies::{self, exchange_item};
 use super::documents::{Documents, find_page_directory};
+use super::listener::{open_listener, start_accepting};
 use super::overload::OverloadControl;
 use super::relay::Relay;
 use super::requests::{SourceLimits, record_route, show_missing_page};
 use crate::error::ApiError;
 use crate::metrics::LabeledCounter;
 use crate::service::Service;
+use crate::threads::start_paced_thread;
 
 const MAX_CONNECTION_COUNT: u64 = 200_000;
 /// What a client can make one connection occupy: TLS records, a partial request and socket buffers.
 const CONNECTION_BYTES: u64 = 128 << 10;
-/// For each worker, which serves these within a second.
-const TLS_BACKLOG: i32 = 256;
 const MONITORING_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Server {
@@ -69,6 +69,9 @@ impl Server {
         let connection_count = memory_count.unwrap_or(u64::MAX).min(MAX_CONNECTION_COUNT);
         let (help, kinds) =
             ("Refusals in an overload", ["lookup", "page", "request", "connection"]);
+        let worker_count = tokio::runtime::Handle::current().metrics().num_workers();
+        let workers = (0..worker_count).map(|index| start_paced_thread(format!("worker-{index}")));
+        let workers = workers.collect::<Result<Vec<_>, _>>()?;
         let server = Arc::new(Self {
             tls: ArcSwapOption::from_pointee(
                 config.tls.as_ref().map(load_tls_acceptor).transpose()?,
@@ -77,11 +80,11 @@ impl Server {
             router: create_router().with_state(Arc::clone(service)),
             documents: Documents::read(&page_directory, service)?,
             assets: Assets::read(&page_directory.join("assets"))?,
-            relay: Relay::start(service)?,
+            relay: Relay::start(service, worker_count)?,
             trusted_proxies: config.list_trusted_proxies(),
             has_reported_proxy: AtomicBool::new(false),
             source_limits: SourceLimits::new(&config.rate_limits),
-            overload: OverloadControl::start()?,
+            overload: OverloadControl::start(workers.clone())?,
             connections: ConnectionLimit::new(reserve_client_descriptors(
                 connection_count as usize,
             )?),
@@ -89,14 +92,14 @@ impl Server {
             tasks: TaskTracker::new(),
             service: Arc::clone(service),
         });
-        let listener = open_listener(&config.host, config.port.get(), config.tls.is_some()).await;
+        let listener = open_listener(&config.host, config.port.get()).await;
         let listener = listener.context("host and port")?;
         if let Some(port) = config.metrics_port {
-            let listener = open_listener(&config.metrics_host, port.get(), false).await;
-            let listener = listener.context("metricsHost and metricsPort")?;
+            let listener = open_listener(&config.metrics_host, port.get()).await;
+            let listener = TcpListener::from_std(listener.context("metricsHost and metricsPort")?)?;
             tokio::spawn(serve_monitoring(Arc::clone(&server), listener, MONITORING_TIMEOUT));
         }
-        server.tasks.spawn(accept_connections(Arc::clone(&server), listener));
+        start_accepting(&server, listener, &workers)?;
         Ok(server)
     }
 
@@ -159,16 +162,4 @@ fn create_router() -> Router<Arc<Service>> {
 async fn check_health(State(service): State<Arc<Service>>) -> Result<&'static str, ApiError> {
     service.database.check().await?;
     Ok("ok\n")
-}
-
-async fn open_listener(host: &str, port: u16, has_tls: bool) -> anyhow::Result<TcpListener> {
-    let addresses = splitpass_resolver::resolve_host(host, port).await?;
-    let address: &SocketAddr =
-        addresses.first().with_context(|| format!("{host} has no address"))?;
-    let listener = bind_listener(*address)?;
-    if has_tls {
-        let worker_count = tokio::runtime::Handle::current().metrics().num_workers() as i32;
-        rustix::net::listen(&listener, TLS_BACKLOG * worker_count)?;
-    }
-    Ok(TcpListener::from_std(listener)?)
 }

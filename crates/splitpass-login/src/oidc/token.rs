@@ -165,9 +165,10 @@ impl<'a> ClientRequest<'a> {
             code.ok_or_else(|| InvalidGrant.describe("the code is unknown"))?;
         code.check_redemption(&self.parameters, self.client, thumbprint, get_time_ms())?;
         self.use_proof(proof).await?;
-        let account_id = grants::redeem_code(service, &code, login_nonce).await?.ok_or_else(|| {
-            InvalidGrant.describe("the code has been used before, or its session has ended")
-        })?;
+        let account_id =
+            grants::redeem_code(service, &code, login_nonce).await?.ok_or_else(|| {
+                InvalidGrant.describe("the code has been used before, or its session has ended")
+            })?;
         let token = code.grant.create_refresh_token(self.client, thumbprint, rand::random());
         let refresh_token = token.map(|token| self.seal_refresh_token(&token));
         let AuthorizationCode { grant, session_id, nonce, .. } = code;
@@ -191,7 +192,13 @@ impl<'a> ClientRequest<'a> {
             return Err(InvalidGrant.describe("the refresh token has been replaced"));
         };
         let (account_id, session_id) = (session.account_id, session.id);
-        Ok(Issuance { grant, account_id, session_id, nonce: None, refresh_token: Some(refresh_token) })
+        Ok(Issuance {
+            grant,
+            account_id,
+            session_id,
+            nonce: None,
+            refresh_token: Some(refresh_token),
+        })
     }
 
     /// Follows the checks of the code or token, so that no stranger can add rows.
@@ -208,8 +215,7 @@ impl<'a> ClientRequest<'a> {
         let Issuance { grant, account_id, session_id, nonce, refresh_token } = issuance;
         let (issuer, now) = (&self.service.config.origin, get_time_ms());
         let sign_id_token = || {
-            let mut claims =
-                grant.build_id_token_claims(issuer, &account_id, &session_id, now);
+            let mut claims = grant.build_id_token_claims(issuer, &account_id, &session_id, now);
             claims.nonce = nonce.as_deref();
             self.settings.keys.sign(self.client.id_token_algorithm, ID_TOKEN_TYPE, &claims)
         };

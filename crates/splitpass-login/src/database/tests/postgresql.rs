@@ -145,7 +145,9 @@ async fn commit_whose_wait_for_the_standby_is_cancelled_fails() {
     };
     tokio::join!(set_item(&database, "key"), cancel_commit()).0.unwrap_err();
     let inputs = [params!["first", ""], params!["second", ""]];
-    assert!(tokio::join!(direct_database.run_batch(INSERT_ITEM, &inputs), cancel_commit()).0.is_err());
+    assert!(
+        tokio::join!(direct_database.run_batch(INSERT_ITEM, &inputs), cancel_commit()).0.is_err()
+    );
 }
 
 #[requires_program("postgres")]
