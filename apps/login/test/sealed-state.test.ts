@@ -14,6 +14,7 @@ import {
   type DatabaseName,
   DATABASES,
   Deployment,
+  NEW_PASSWORD,
   PASSWORD,
   waitUntil,
 } from "./support/deployment.js";
@@ -44,6 +45,41 @@ function defineTests(deployment: Deployment, database: DatabaseName): void {
     assert.equal(url.searchParams.get("state"), "a&b");
     assert.equal((await agent.fetchUserinfo(await agent.redeem({ url }))).sub, user.subject);
     assert.equal((await agent.navigate(destination.url)).page?.name, "account");
+  });
+
+  /** Returns a login's own code, which the operators' lease covers for the next seconds. */
+  async function obtainLeasedCode() {
+    const [user, agent] = [await deployment.createUser(), new UserAgent(deployment)];
+    const { location = "" } = await submitLogin(agent, user.email, await agent.authorize());
+    return { user, agent, callback: { url: new URL(location) } };
+  }
+
+  it("a login's code is redeemed once, also by concurrent requests", async () => {
+    const { agent, callback } = await obtainLeasedCode();
+    const results = await Promise.all(Array.from({ length: 8 }, () => agent.redeem(callback)));
+    const successes = results.filter(({ error }) => error !== "invalid_grant");
+    assert.equal(successes.length, 1);
+    assert.equal((await agent.fetchUserinfo(successes[0] ?? {})).status, 401);
+  });
+
+  for (const [cause, statement] of Object.entries({
+    "the session's end": "sessions SET account_id = NULL WHERE account_id",
+    "the session's expiry": "sessions SET expiry_time = 0 WHERE account_id",
+    "the end of the account's epoch": "accounts SET session_epoch = session_epoch + 1 WHERE id",
+    "the account's deletion": "accounts SET email = NULL WHERE id",
+  })) {
+    it(`a login's code is refused after ${cause}`, async () => {
+      const { user, agent, callback } = await obtainLeasedCode();
+      await sql`UPDATE ${sql.raw(statement)} = ${user.subject}`.execute(deployment.database);
+      assert.equal((await agent.redeem(callback)).error, "invalid_grant");
+    });
+  }
+
+  it("a login's code is refused after another program's change of the password", async () => {
+    const { user, agent, callback } = await obtainLeasedCode();
+    const username = await deployment.getUsername(user.email);
+    await (await deployment.createClient()).changePassword(username, PASSWORD, NEW_PASSWORD);
+    assert.equal((await agent.redeem(callback)).error, "invalid_grant");
   });
 
   it("a login as another user than the hint's gives an error", async () => {

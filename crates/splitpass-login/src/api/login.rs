@@ -178,9 +178,11 @@ pub(super) async fn log_in(
     new_session.report(store, &browser);
 
     let NewSession { session, codes, .. } = &new_session;
+    // A renewed session may have expired grants, which only the longer redemption deletes.
+    let nonce = (session.id == login.id).then_some(login.certified.statement.nonce);
     let redirect = request
         .authorization_request
-        .and_then(|text| finish_authorization(&service, &text, session));
+        .and_then(|text| finish_authorization(&service, &text, session, nonce));
     let (location, cookie) = redirect.map(|it| (it.location, it.cookie)).unzip();
     // The page first asks about an unsettled code, and then needs the request for its return path.
     let cookie = cookie.filter(|_| codes.is_settled());

@@ -14,6 +14,7 @@ use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
 use http::header::{CONTENT_SECURITY_POLICY, SET_COOKIE};
 use http::{HeaderMap, HeaderValue, StatusCode, Uri};
+use splitpass_verifier::Nonce;
 
 use super::rules::authorization::{
     AuthorizationRequest, AuthorizationResponse, Login, REQUEST_LIFETIME_MS, ResponseTarget,
@@ -53,11 +54,17 @@ pub struct Redirect {
 
 /// Completes the request of a login page, for the `session` that its login has just committed.
 ///
+/// A new session has `login_nonce`, within whose lease the code's redemption needs one statement.
 /// After `None`, the page goes to its return path, which handles every case.
-pub fn finish_authorization(service: &Service, text: &str, session: &Session) -> Option<Redirect> {
+pub fn finish_authorization(
+    service: &Service,
+    text: &str,
+    session: &Session,
+    login_nonce: Option<Nonce>,
+) -> Option<Redirect> {
     let (id, request) = unseal_request(service, text)?;
     request.accepts_login(describe_login(session)).then_some(())?;
-    let code = issue_code(service, &request, session);
+    let code = issue_code(service, &request, session, login_nonce);
     match request.target.build_response(&service.config.origin, Ok(code)) {
         AuthorizationResponse::Redirect(location) => {
             Some(Redirect { location, cookie: format_request_cookie(service, &id, None) })
@@ -155,7 +162,7 @@ async fn try_authorize(
     request: &AuthorizationRequest,
 ) -> Option<Response> {
     let result = match find_accepted_session(service, browser, request).await {
-        Ok(Some(session)) => Ok(issue_code(service, request, &session)),
+        Ok(Some(session)) => Ok(issue_code(service, request, &session, None)),
         Ok(None) if request.is_silent => Err(LoginRequired.describe("the user must log in")),
         Ok(None) => return None,
         Err(error) => Err(error),
@@ -215,9 +222,13 @@ fn unseal_request(service: &Service, text: &str) -> Option<PendingRequest> {
     pending.1.is_current(clients, get_time_ms()).then_some(pending)
 }
 
-fn issue_code(service: &Service, request: &AuthorizationRequest, session: &Session) -> String {
+fn issue_code(
+    service: &Service,
+    request: &AuthorizationRequest,
+    session: &Session,
+    login_nonce: Option<Nonce>,
+) -> String {
     let code = request.create_code(describe_login(session), rand::random(), get_time_ms());
-    let login_nonce = session.token.decode().ok().map(|token| token.statement.nonce);
     service.seal(CODE_PURPOSE, &(code, login_nonce))
 }
 
