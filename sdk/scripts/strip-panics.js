@@ -11,6 +11,8 @@ const PANIC_FUNCTION = /^core(\[\w+\])?::(panicking::|cell::panic_|[\w:]*_fail(e
 /** Only a contended lock reaches these. With one thread that is a deadlock, and parking panics. */
 const CONTENDED_LOCK_FUNCTION =
   /^parking_lot(::raw_mutex::RawMutex::(un)?lock_slow|_core::parking_lot::lock_bucket)\b/;
+/** Only the panics of `unwrap` and `expect` format an error in this way, but their vtables stay. */
+const ERROR_DEBUG_FUNCTION = /^<[\w:[\]]*Err(or)?(Kind)? as core(\[\w+\])?::fmt::Debug>::fmt\b/;
 const LOCATION_BYTES = 16;
 const MAX_PATH_BYTES = 256;
 
@@ -36,7 +38,8 @@ const path = process.argv[2];
 const module = binaryen.readBinary(readFileSync(path));
 for (let index = 0; index < module.getNumFunctions(); index++) {
   const { name, body } = binaryen.getFunctionInfo(module.getFunctionByIndex(index));
-  if ((PANIC_FUNCTION.test(name) && isDiverging(body)) || CONTENDED_LOCK_FUNCTION.test(name)) {
+  const isUnreachable = CONTENDED_LOCK_FUNCTION.test(name) || ERROR_DEBUG_FUNCTION.test(name);
+  if (isUnreachable || (PANIC_FUNCTION.test(name) && isDiverging(body))) {
     binaryen.Function.setBody(module.getFunction(name), module.unreachable());
   }
 }
