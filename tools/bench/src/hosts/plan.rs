@@ -42,6 +42,9 @@ pub struct Arguments {
     /// The partitions of a new cluster [default: as for `splitpass dev`]
     #[arg(long, value_name = "COUNT")]
     partitions: Option<u16>,
+    /// The guess window of a new cluster [default: an hour]
+    #[arg(long, value_name = "SECONDS")]
+    guess_window: Option<u32>,
     /// The splitpass program, beside which splitpass-login is [default: the one beside this program]
     #[arg(long, value_name = "FILE")]
     program: Option<PathBuf>,
@@ -103,7 +106,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             arguments.plan.display()
         );
     } else {
-        plan.create_cluster(&get_cluster_directory(&arguments.plan), arguments.partitions)?;
+        plan.create_cluster(&get_cluster_directory(&arguments.plan), arguments)?;
     }
     if plan.hosts.iter().any(|host| host.role == Role::Login) {
         let program = find_program(arguments.program.as_deref())?.with_file_name(PROGRAM_NAME);
@@ -142,7 +145,7 @@ impl Plan {
     fn create_cluster(
         &self,
         directory: &DevelopmentDirectory,
-        partition_count: Option<u16>,
+        arguments: &Arguments,
     ) -> Result<()> {
         let format_ip = |host: &Host| match host.address.ip() {
             IpAddr::V4(ip) => ip.to_string(),
@@ -159,7 +162,8 @@ impl Plan {
             settings: Settings {
                 sign_up: SignUp::Open,
                 argon2_profiles: vec![Argon2Profile::MINIMAL],
-                partition_count: partition_count.unwrap_or(defaults.partition_count),
+                partition_count: arguments.partitions.unwrap_or(defaults.partition_count),
+                guess_window_s: arguments.guess_window.unwrap_or(defaults.guess_window_s),
                 ..defaults
             },
             node_template: toml::Table::new(),

@@ -77,7 +77,7 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
         println!("**Error:** {}", error.escape_debug());
     }
     print!("{}", logins::format_tables(&records, arguments.target_p99_ms));
-    print!("{}", recovery::format_rebuilds(&records));
+    print!("{}", recovery::format_tables(&records));
     print!("{}", moves::format_moves(&records));
     println!("\n## All operations\n\n```\n{summary}```");
     print!("{}", machines::format_tables(&records, seconds, arguments.slowest, arguments.metrics));

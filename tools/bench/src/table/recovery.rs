@@ -10,8 +10,8 @@ use crate::hosts::{Fault, FaultKind, HostRecord, Role};
 /// An operator is current if it has as many writes as the third-best operator had this much earlier.
 const MAX_LAG_S: usize = 2;
 
-pub(super) fn format_rebuilds(records: &RunRecords) -> String {
-    format_wipes(records) + &format_catch_ups(records)
+pub(super) fn format_tables(records: &RunRecords) -> String {
+    format_rebuilds(records) + &format_catch_ups(records)
 }
 
 /// Returns a row for each operator that fell behind, whatever the cause.
@@ -53,7 +53,7 @@ fn format_catch_ups(records: &RunRecords) -> String {
 }
 
 /// Returns a row for each wiped node. A rebuild that outlasts the run counts until the last sample.
-fn format_wipes(records: &RunRecords) -> String {
+fn format_rebuilds(records: &RunRecords) -> String {
     let build_row = |fault: &Fault, record: &HostRecord| {
         let (metrics, start_ms) =
             (&record.metrics, records.convert_to_unix_ms(&fault.seconds).start);
