@@ -13,14 +13,15 @@ mod tests;
 mod threshold;
 
 use std::net::IpAddr;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use siphasher::sip::SipHasher24;
 use splitpass_crypto::SymmetricKey;
 use splitpass_protocol::message::{Refusal, Request};
+use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::transport::{
     Cookie, Hint, PriorityKey, PriorityUse, RequestBody, RequestPacket,
 };
@@ -29,7 +30,7 @@ use subtle::ConstantTimeEq;
 
 pub use self::config::{RateLimitConfig, require_nonzero};
 pub use self::queue::{BATCH_LENGTH, Counts, Level, Load, REQUEST_LIFETIME, Rank};
-use self::queue::{Outcome, PASS_BATCH_COUNT, Queue};
+use self::queue::{CUTOFF_DEMAND, Outcome, PASS_BATCH_COUNT, Queue};
 pub use self::rate_table::RateTable;
 use self::rate_table::RecentHashes;
 use self::source_limits::SourceLimits;
@@ -93,6 +94,8 @@ pub struct Admission<T> {
     limits: Option<SourceLimits>,
     queue: Mutex<Queue<(Origin, T)>>,
     priority_packet_count: AtomicU64,
+    /// By operator.
+    is_unreachable: [AtomicBool; OPERATOR_COUNT],
 }
 
 /// Where a packet came from.
@@ -188,6 +191,7 @@ impl<T> Admission<T> {
                 parameters.batch_delay,
             )),
             priority_packet_count: AtomicU64::new(0),
+            is_unreachable: Default::default(),
         }
     }
 
@@ -239,29 +243,45 @@ impl<T> Admission<T> {
         let copy_number =
             (1..=NEEDED_COPY_NUMBER).find(|it| self.used_ranks.insert(request_hash ^ it));
         let is_needed = copy_number == Some(NEEDED_COPY_NUMBER) && id.counter == 0;
-        let mut hash = self.hash_rank([kind, tag], now);
-        // Four operators still leave a login one spare, and they serve a quarter more logins than five.
-        let is_spare = load.is_ranked && self.get_operator_position(hash) == OPERATOR_COUNT - 1;
+        let tag_hash = self.hash_rank([kind, tag], now);
+        let position = if load.is_ranked { self.get_operator_position(tag_hash) } else { 0 };
         // A client that has found a low rank can use it once, and once more with a cookie. Whoever
         // sends another's tag first only gives that request another random rank.
-        if !self.used_ranks.insert(hash ^ class as u64) {
-            hash = self.hash_rank([2, request_hash], now);
-        }
-        let is_late = arrival.datagram_age > Some(LATE_AGE);
+        let use_tag = |purpose: u64| self.used_ranks.insert(tag_hash ^ class as u64 ^ purpose << 2);
+        let demand = load.threshold.compute_demand(Rank { level: Level::First, hash: tag_hash });
+        let is_shed = load.is_overloaded && demand > CUTOFF_DEMAND;
+        let mut hash = match copy_number {
+            // Nobody gains by repeating a high rank, so it is not recorded.
+            Some(1) if is_shed || use_tag(0) => tag_hash,
+            _ => self.hash_rank([2, request_hash], now),
+        };
+        // In an overload the socket's backlog is no stall, and delays the request at all operators.
+        let is_late = arrival.datagram_age > Some(LATE_AGE) && !load.is_overloaded;
         let level = match class {
             // Without a backlog the order does not matter, so the token is neither checked nor charged.
             _ if load.has_backlog && self.admit_token(packet, now) => Level::Token,
             _ if is_late && id.counter > 0 => Level::Low,
-            SourceClass::Unvalidated if is_flood(load) => Level::Low,
-            // Anyone can send copies, so two of them get only the odds of two first requests.
+            SourceClass::Unvalidated if is_flood(&load) => Level::Low,
+            // Anyone can send copies, so they get no better odds than first requests.
             _ if is_needed && load.is_overloaded => {
-                hash /= NEEDED_COPY_NUMBER - 1;
+                // Two operators have served this rank, and a third that should have has failed.
+                if position >= THRESHOLD && tag_hash < hash && use_tag(1) {
+                    hash = tag_hash;
+                }
                 Level::First
             }
             _ if is_needed => Level::Needed,
             _ if is_late => Level::Late,
-            _ if is_spare || copy_number != Some(1) => Level::Redundant,
-            _ if id.counter > 0 => Level::Retry,
+            _ if copy_number != Some(1) => Level::Redundant,
+            // A client repeats no retry, so the fourth operator serves it too if there is capacity.
+            _ if id.counter > 0 => {
+                match position < THRESHOLD + usize::from(!load.threshold.are_retries_equal) {
+                    true => Level::Retry,
+                    false => Level::Redundant,
+                }
+            }
+            _ if position == THRESHOLD => Level::Fourth,
+            _ if position > THRESHOLD => Level::Fifth,
             _ => Level::First,
         };
         Rank { level, hash }
@@ -341,8 +361,9 @@ impl<T> Admission<T> {
         now: Duration,
     ) -> Option<(T, Verdict)> {
         let mut queue = self.queue.lock();
-        let entry = queue.push(rank, (origin, job), now)?;
-        Some(self.decide_job(entry, queue.get_load(), now))
+        let needs_hint = |load: &Load| self.select_hint(rank, origin, load, now).is_some();
+        let entry = queue.push(rank, (origin, job), now, needs_hint)?;
+        Some(self.decide_job(entry, &queue.get_load(), now))
     }
 
     /// Returns a worker that the driver must wake. Call it until it returns `None`: after
@@ -356,7 +377,7 @@ impl<T> Admission<T> {
         let mut queue = self.queue.lock();
         let (entries, load) = (queue.take_pass(worker_index, now), queue.get_load());
         drop(queue);
-        entries.into_iter().map(|entry| self.decide_job(entry, load, now)).collect()
+        entries.into_iter().map(|entry| self.decide_job(entry, &load, now)).collect()
     }
 
     /// Returns the number of jobs in the queue.
@@ -376,9 +397,18 @@ impl<T> Admission<T> {
     pub fn get_accept_limit(&self) -> usize {
         match self.get_load() {
             // The cost would prolong an overload that only retries sustain.
-            load if load.is_overloaded_by_first_requests() => OVERLOAD_ACCEPT_COUNT,
+            load if load.threshold.are_retries_equal => OVERLOAD_ACCEPT_COUNT,
             Load { has_backlog: true, .. } => PASS_BATCH_COUNT,
             _ => MAX_ACCEPT_COUNT,
+        }
+    }
+
+    /// Records the operators with a node that shares accounts with this one and misses its heartbeats.
+    pub fn set_unreachable_operators(&self, operators: OperatorSet) {
+        for (operator, flag) in OperatorIndex::ALL.into_iter().zip(&self.is_unreachable) {
+            if flag.load(Relaxed) != operators.contains(operator) {
+                flag.store(operators.contains(operator), Relaxed);
+            }
         }
     }
 
@@ -459,7 +489,7 @@ impl<T> Admission<T> {
     fn decide_job(
         &self,
         (rank, (origin, job), outcome): (Rank, (Origin, T), Outcome),
-        load: Load,
+        load: &Load,
         now: Duration,
     ) -> (T, Verdict) {
         let verdict = match outcome {
@@ -474,31 +504,41 @@ impl<T> Admission<T> {
     }
 
     /// Sending costs more than receiving, so hints to all of a flood would take most of the node's time.
-    fn select_hint(&self, rank: Rank, origin: Origin, load: Load, now: Duration) -> Option<Hint> {
+    fn select_hint(&self, rank: Rank, origin: Origin, load: &Load, now: Duration) -> Option<Hint> {
         let Counts { arrival_count, served_count, shed_count, .. } = load.counts;
         if origin.class == SourceClass::Unvalidated && is_flood(load) {
             let is_selected = rank.hash / COOKIE_FACTOR <= u64::MAX / arrival_count * served_count;
             return is_selected.then(|| Hint::Cookie(self.issue_cookie(origin.address, now)));
         }
+        let position = self.get_operator_position(rank.hash);
+        // Three hints tell a client that no quorum is left, so the other operators save their own.
+        let is_responsible = position < THRESHOLD
+            || self.is_unreachable.iter().any(|it| it.load(Relaxed))
+            || position == THRESHOLD && origin.class == SourceClass::Relayed;
         let has_hint = match rank.level {
             Level::Continuation | Level::Token | Level::Needed => true,
-            // A hint could stop the retransmission by which a client asks for this operator.
+            // A hint would stop the retransmission by which a client asks for this operator.
             Level::Redundant => false,
-            _ if shed_count <= served_count => true,
-            // Three hints tell a client that no quorum is left, so the fourth operator saves its
-            // own. A relay needs it if one of those is paused.
-            Level::First | Level::Late => {
-                origin.class == SourceClass::Relayed
-                    || self.get_operator_position(rank.hash) != THRESHOLD
+            Level::Fourth | Level::Fifth => {
+                is_responsible && load.threshold.compute_quorum_demand(rank) > 1.0
             }
+            _ if shed_count <= served_count => true,
+            Level::First | Level::Late => is_responsible,
             Level::Retry | Level::Low | Level::Connection => false,
         };
         has_hint.then_some(Hint::Overloaded)
     }
 
-    /// Returns this operator's index in a rotation of the operators that `hash` selects.
+    /// Returns this operator's index in an order of the reachable operators that `hash` selects.
+    ///
+    /// The first three suffice, so operators that lack up to two fifths of the capacity fail no login.
+    /// One that wrongly counts a peer as unreachable only serves more logins.
     fn get_operator_position(&self, hash: u64) -> usize {
-        (usize::from(hash as u16) + self.node.0.to_offset()) % OPERATOR_COUNT
+        let get_key = |offset: usize| (hash.to_le_bytes()[offset], offset);
+        let own_key = get_key(self.node.0.to_offset());
+        (0..OPERATOR_COUNT)
+            .filter(|it| get_key(*it) < own_key && !self.is_unreachable[*it].load(Relaxed))
+            .count()
     }
 
     fn hash_rank(&self, [kind, value]: [u64; 2], now: Now) -> u64 {
@@ -511,7 +551,7 @@ impl<T> Admission<T> {
     }
 }
 
-fn is_flood(load: Load) -> bool {
+fn is_flood(load: &Load) -> bool {
     load.is_overloaded && load.counts.arrival_count > FLOOD_FACTOR * load.counts.served_count
 }
 

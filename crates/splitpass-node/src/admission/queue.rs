@@ -28,9 +28,14 @@ const RANKING_INTERVAL_COUNT: u32 = 3;
 /// A backlog that has grown for this many intervals is an overload.
 const OVERLOAD_INTERVAL_COUNT: u32 = 10;
 
-/// A first request within the [`RankThreshold`] may wait this many times longer than others. Operators
+/// A request within the [`RankThreshold`] may wait this many times longer than others. Operators
 /// take their passes at different moments, and would otherwise each serve what had just arrived.
 const PROTECTED_TIMEOUT_FACTOR: u32 = 5;
+/// Ranks up to this [demand](RankThreshold::compute_demand) are queued, so that the threshold rises
+/// when the capacity does.
+pub(super) const CUTOFF_DEMAND: f64 = 1.5;
+/// Another operator may shed the ranks above this demand.
+const MARGINAL_DEMAND: f64 = 0.8;
 
 /// A position in the order of service. The lowest is served first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,9 +57,13 @@ pub enum Level {
     Needed,
     /// The first request of an operation.
     First,
+    /// A first request that three other operators have as [`Self::First`].
+    Fourth,
+    /// A first request that a fourth has as [`Self::Fourth`].
+    Fifth,
     /// A later request, which would sustain an overload if it competed with first requests.
     Retry,
-    /// A request that is left to the other four operators, or a copy that shows no need.
+    /// A retry that is left to the other operators, or a copy that shows no need.
     Redundant,
     /// A first request that has waited in the socket.
     Late,
@@ -80,8 +89,6 @@ pub(super) enum Outcome {
 pub struct Counts {
     /// All that arrived.
     pub arrival_count: u64,
-    /// The arrivals of [`Level::First`] and the levels before it.
-    pub first_arrival_count: u64,
     /// Those that a worker took.
     pub served_count: u64,
     /// Those that were shed.
@@ -103,14 +110,7 @@ pub struct Load {
     pub has_backlog: bool,
     /// How long the driver lets datagrams collect in its sockets. It is zero if few jobs arrive.
     pub batch_delay: Duration,
-}
-
-impl Load {
-    /// Returns whether the overload would last without retries. The margin keeps the cost of
-    /// refusing those from making it last.
-    pub(super) fn is_overloaded_by_first_requests(&self) -> bool {
-        self.is_overloaded && 2 * self.counts.first_arrival_count > 3 * self.counts.served_count
-    }
+    pub(super) threshold: RankThreshold,
 }
 
 pub(super) struct Queue<T> {
@@ -131,7 +131,6 @@ pub(super) struct Queue<T> {
     /// The intervals since a worker last found room in its pass, and how many of the last saw growth.
     backlog_interval_count: u32,
     growth_interval_count: u32,
-    threshold: RankThreshold,
     /// The jobs that were shed on arrival. A worker sends their hints.
     shed_jobs: Vec<(Rank, T, Outcome)>,
 }
@@ -176,7 +175,6 @@ impl<T> Queue<T> {
             interval_start: Duration::ZERO,
             backlog_interval_count: 0,
             growth_interval_count: 0,
-            threshold: RankThreshold::default(),
             shed_jobs: Vec::new(),
         }
     }
@@ -188,28 +186,30 @@ impl<T> Queue<T> {
     pub(super) fn get_load(&self) -> Load {
         let has_backlog =
             self.load.is_overloaded || self.count_jobs() >= PASS_BATCH_COUNT * BATCH_LENGTH;
-        let is_ranked =
-            self.load.is_overloaded || self.backlog_interval_count >= RANKING_INTERVAL_COUNT;
-        Load { has_backlog, is_ranked, ..self.load }
+        Load { has_backlog, is_ranked: self.is_ranked(), ..self.load }
     }
 
-    /// Adds `job`, or sheds it if no worker would reach it. If the queue is full, returns a shed job.
-    pub(super) fn push(&mut self, rank: Rank, job: T, now: Duration) -> Option<(Rank, T, Outcome)> {
+    fn is_ranked(&self) -> bool {
+        self.load.is_overloaded || self.backlog_interval_count >= RANKING_INTERVAL_COUNT
+    }
+
+    /// Adds `job`, or sheds it if no worker would reach it. Returns a shed job, unless that is `job`,
+    /// and it `needs_hint`: a worker then sends that.
+    pub(super) fn push(
+        &mut self,
+        rank: Rank,
+        job: T,
+        now: Duration,
+        needs_hint: impl FnOnce(&Load) -> bool,
+    ) -> Option<(Rank, T, Outcome)> {
         self.sequence_number += 1;
         self.counts.arrival_count += 1;
-        self.counts.first_arrival_count += u64::from(rank.level <= Level::First);
-        let load @ Load { is_ranked, .. } = self.get_load();
-        // An overload by first requests lasts anyway, and retries improve a user's odds against bots.
-        let is_retry_equal = load.is_overloaded_by_first_requests();
-        let level =
-            if rank.level == Level::Retry && is_retry_equal { Level::First } else { rank.level };
-        if level == Level::First {
-            self.threshold.count_arrival();
-        }
-        let key = (level, if is_ranked { rank.hash } else { 0 }, self.sequence_number);
-        if load.is_overloaded && self.is_out_of_reach(key) {
+        self.load.threshold.count_arrival(rank.level);
+        let level = self.load.threshold.merge_level(rank.level);
+        let key = (level, if self.is_ranked() { rank.hash } else { 0 }, self.sequence_number);
+        if self.load.is_overloaded && self.is_out_of_reach(rank, key) {
             self.counts.shed_count += 1;
-            if self.shed_jobs.len() >= self.max_lane_length {
+            if self.shed_jobs.len() >= self.max_lane_length || !needs_hint(&self.load) {
                 return Some((rank, job, Outcome::Shed));
             }
             self.shed_jobs.push((rank, job, Outcome::Shed));
@@ -273,8 +273,11 @@ impl<T> Queue<T> {
         let do_tokens_fit_pass = (self.packets.jobs.keys().nth(PASS_BATCH_COUNT * BATCH_LENGTH))
             .is_none_or(|key| key.0 > Level::Token);
         let protected_timeout = (timeout * PROTECTED_TIMEOUT_FACTOR).min(REQUEST_LIFETIME);
-        let is_protected =
-            |key: &Key, rank: Rank| key.0 == Level::First && self.threshold.includes(rank.hash);
+        let threshold = &mut self.load.threshold;
+        let is_protected = |rank: Rank| {
+            matches!(rank.level, Level::First | Level::Retry)
+                && threshold.compute_demand(rank) <= 1.0
+        };
         for (lane, timeout) in [
             (&mut self.continuations, Duration::MAX),
             (&mut self.packets, timeout),
@@ -324,19 +327,16 @@ impl<T> Queue<T> {
                 self.counts.served_count += 1;
                 self.counts.total_delay += delay;
                 // Later levels only get capacity that the first requests have left.
-                self.threshold.count_served(match level {
+                threshold.count_served(match level {
                     Level::Connection if !has_packet => BATCH_LENGTH,
                     Level::Continuation | Level::Token | Level::Needed | Level::Connection => 0,
                     _ => 1,
                 });
                 // In an overload only the ranks near the last one served wait, unless the node is starved.
-                let has_waited = delay > self.overload_timeout / 2;
-                let is_marginal = is_overloaded
-                    && match level {
-                        Level::Continuation | Level::Token => false,
-                        Level::First if self.threshold.is_far_below(rank.hash) => false,
-                        _ => has_waited || !self.threshold.includes(rank.hash),
-                    };
+                let max_demand =
+                    if delay > self.overload_timeout / 2 { MARGINAL_DEMAND } else { 1.0 };
+                let is_marginal =
+                    is_overloaded && threshold.compute_quorum_demand(rank) > max_demand;
                 jobs.push((rank, job, Outcome::Served { is_marginal }));
             }
         }
@@ -345,14 +345,10 @@ impl<T> Queue<T> {
     }
 
     /// Returns whether a job is far above the threshold, and a whole pass precedes it.
-    fn is_out_of_reach(&self, key @ (level, hash, _): Key) -> bool {
-        let is_far_above = match level {
-            Level::First => self.threshold.is_far_above(hash),
-            Level::Retry | Level::Redundant | Level::Late => self.threshold.is_far_above(u64::MAX),
-            _ => false,
-        };
+    fn is_out_of_reach(&self, rank: Rank, key: Key) -> bool {
         let mut keys = self.packets.jobs.keys();
-        is_far_above && keys.nth(PASS_BATCH_COUNT * BATCH_LENGTH - 1).is_some_and(|it| *it < key)
+        self.load.threshold.compute_demand(rank) > CUTOFF_DEMAND
+            && keys.nth(PASS_BATCH_COUNT * BATCH_LENGTH - 1).is_some_and(|it| *it < key)
     }
 
     fn end_interval_if_due(&mut self, now: Duration) {
@@ -368,15 +364,16 @@ impl<T> Queue<T> {
         } else {
             0
         };
-        self.threshold.end_interval();
+        let is_overloaded =
+            counts.shed_count > 0 || self.growth_interval_count > OVERLOAD_INTERVAL_COUNT;
+        self.load.threshold.end_interval(is_overloaded);
         // Waiting pays only if at least two more jobs arrive meanwhile.
         let is_busy = self.max_batch_delay.mul_f64(counts.arrival_count as f64) >= 2 * duration;
         self.load = Load {
             counts,
-            is_overloaded: counts.shed_count > 0
-                || self.growth_interval_count > OVERLOAD_INTERVAL_COUNT,
+            is_overloaded,
             batch_delay: if is_busy { self.max_batch_delay } else { Duration::ZERO },
-            ..Load::default()
+            ..self.load
         };
     }
 }
@@ -393,7 +390,7 @@ impl<T> Lane<T> {
         &mut self,
         now: Duration,
         [timeout, protected_timeout]: [Duration; 2],
-        is_protected: impl Fn(&Key, Rank) -> bool,
+        is_protected: impl Fn(Rank) -> bool,
     ) -> Option<(Duration, Rank, T)> {
         let pop_due = |arrivals: &mut VecDeque<Key>, timeout: Duration| loop {
             let key = *arrivals.front()?;
@@ -408,9 +405,7 @@ impl<T> Lane<T> {
         };
         let key = loop {
             match pop_due(&mut self.arrivals, timeout) {
-                Some((key, rank)) if is_protected(&key, rank) => {
-                    self.protected_arrivals.push_back(key)
-                }
+                Some((key, rank)) if is_protected(rank) => self.protected_arrivals.push_back(key),
                 Some((key, _)) => break key,
                 None => break pop_due(&mut self.protected_arrivals, protected_timeout)?.0,
             }

@@ -1,33 +1,46 @@
 //! The highest rank that the workers of an overloaded node reach. See `journal/rank-threshold.md`.
 //!
-//! Ranks are uniform, so it is the share of the first requests that they serve. Operators of equal
-//! capacity find the same one, and thus serve the same logins.
+//! Hashes are uniform, so the arrival rates of the levels give the demand that precedes each rank.
+//! Operators of equal capacity find the same threshold, and thus serve the same logins.
+
+use super::queue::{Level, Rank};
 
 /// Each interval contributes this share to the averages.
 const AVERAGE_WEIGHT: f64 = 0.25;
-/// Ranks up to this multiple of the threshold are queued, so that it rises when the capacity does.
-const CUTOFF_FACTOR: f64 = 1.5;
-/// Another operator may shed the ranks above this multiple of the threshold.
-const MARGINAL_FACTOR: f64 = 0.8;
-/// From this share on, the averages cannot tell whether any rank is shed.
-const MAX_SIGNIFICANT_SHARE: f64 = 0.95;
+/// The levels that compete for what continuations and tokens leave, in their order.
+const RANKED_LEVELS: [Level; 7] = [
+    Level::First,
+    Level::Fourth,
+    Level::Fifth,
+    Level::Retry,
+    Level::Redundant,
+    Level::Late,
+    Level::Low,
+];
+/// The demand of the first requests at which retries begin to rank with them, and at which that ends.
+const EQUAL_RETRY_DEMANDS: [f64; 2] = [1.5, 1.2];
 
-#[derive(Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct RankThreshold {
     current: Flow,
     average: Flow,
+    /// Whether the overload would last without retries, which then improve a user's odds against bots.
+    pub(super) are_retries_equal: bool,
 }
 
-/// The first requests of one interval.
-#[derive(Default)]
+/// The requests of one interval.
+#[derive(Clone, Copy, Debug, Default)]
 struct Flow {
-    arrival_count: f64,
+    /// In the order of [`RANKED_LEVELS`].
+    arrival_counts: [f64; RANKED_LEVELS.len()],
     served_count: f64,
 }
 
 impl RankThreshold {
-    pub(super) fn count_arrival(&mut self) {
-        self.current.arrival_count += 1.0;
+    pub(super) fn count_arrival(&mut self, level: Level) {
+        if let Some(index) = find_index(level) {
+            self.current.arrival_counts[index] += 1.0;
+        }
     }
 
     /// Counts work that was, or could have been, that of `request_count` first requests.
@@ -35,32 +48,54 @@ impl RankThreshold {
         self.current.served_count += request_count as f64;
     }
 
-    pub(super) fn end_interval(&mut self) {
+    pub(super) fn end_interval(&mut self, is_overloaded: bool) {
         let (flow, average) = (std::mem::take(&mut self.current), &mut self.average);
-        average.arrival_count += AVERAGE_WEIGHT * (flow.arrival_count - average.arrival_count);
-        average.served_count += AVERAGE_WEIGHT * (flow.served_count - average.served_count);
+        let averages = average.arrival_counts.iter_mut().chain([&mut average.served_count]);
+        for (average, count) in averages.zip(flow.arrival_counts.iter().chain([&flow.served_count]))
+        {
+            *average += AVERAGE_WEIGHT * (count - *average);
+        }
+        // One interval with few first requests suffices, so that the state does not outlast the overload.
+        let first_count = average.arrival_counts[0].min(2.0 * flow.arrival_counts[0]);
+        let demand = first_count / (average.served_count + 1.0);
+        self.are_retries_equal =
+            is_overloaded && demand > EQUAL_RETRY_DEMANDS[usize::from(self.are_retries_equal)];
     }
 
-    pub(super) fn includes(&self, hash: u64) -> bool {
-        !self.is_exceeded(hash, 1.0)
+    /// Returns the level among whose jobs one of `level` waits.
+    pub(super) fn merge_level(&self, level: Level) -> Level {
+        if level == Level::Retry && self.are_retries_equal { Level::First } else { level }
     }
 
-    pub(super) fn is_far_above(&self, hash: u64) -> bool {
-        self.is_exceeded(hash, CUTOFF_FACTOR)
+    /// Returns the rate of the requests that precede `rank`, as a multiple of the rate that is served.
+    /// The threshold is the rank for which it is 1.
+    pub(super) fn compute_demand(&self, Rank { level, hash }: Rank) -> f64 {
+        if find_index(level).is_none() {
+            return 0.0;
+        }
+        let (level, fraction) = (self.merge_level(level), hash as f64 / u64::MAX as f64);
+        let counts = RANKED_LEVELS.iter().zip(self.average.arrival_counts);
+        let preceding_counts = counts.map(|(other, count)| match self.merge_level(*other) {
+            other if other < level => count,
+            other if other == level => count * fraction,
+            _ => 0.0,
+        });
+        preceding_counts.sum::<f64>() / (self.average.served_count + 1.0)
     }
 
-    /// Returns whether other overloaded operators probably serve `hash` too.
-    pub(super) fn is_far_below(&self, hash: u64) -> bool {
-        self.compute_share() < MAX_SIGNIFICANT_SHARE && !self.is_exceeded(hash, MARGINAL_FACTOR)
+    /// Returns the demand at which the three operators that decide a login rank its request.
+    pub(super) fn compute_quorum_demand(&self, rank: Rank) -> f64 {
+        match rank.level {
+            Level::Fourth | Level::Fifth => {
+                self.compute_demand(Rank { level: Level::First, ..rank })
+            }
+            _ => self.compute_demand(rank),
+        }
     }
+}
 
-    fn is_exceeded(&self, hash: u64, factor: f64) -> bool {
-        hash as f64 / u64::MAX as f64 > factor * self.compute_share()
-    }
-
-    fn compute_share(&self) -> f64 {
-        ((self.average.served_count + 1.0) / (self.average.arrival_count + 1.0)).min(1.0)
-    }
+fn find_index(level: Level) -> Option<usize> {
+    RANKED_LEVELS.iter().position(|it| *it == level)
 }
 
 #[cfg(test)]
@@ -81,7 +116,8 @@ mod tests {
         for time_ms in 0..10_000 {
             let (now, hash) = (Duration::from_millis(time_ms), rng.random());
             if time_ms % intervals_ms[usize::from(time_ms >= 5000)] == 0 {
-                assert_eq!(queue.push(Rank { level: Level::First, hash }, (), now), None);
+                let rank = Rank { level: Level::First, hash };
+                assert_eq!(queue.push(rank, (), now, |_| true), None);
             }
             let jobs = if time_ms % 100 == phase_ms { queue.take_pass(0, now) } else { Vec::new() };
             for (rank, (), outcome) in jobs.into_iter().filter(|_| time_ms >= 7000) {

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::message::{Reply, Request};
+use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::transport::{
     Hint, MAX_DATAGRAM_BYTES, MAX_WRITE_DATAGRAM_BYTES, ReplyBody, ReplyPacket, RequestBody,
     RequestPacket,
@@ -141,7 +143,11 @@ pub trait Ingress: Send + Sync + Sized + 'static {
         while let Some(worker_index) = self.get_admission().poll_worker(now) {
             self.wake_worker(worker_index);
         }
-        let Load { counts, is_overloaded, .. } = self.get_admission().get_load();
+        let Load { counts, is_overloaded, is_ranked, .. } = self.get_admission().get_load();
+        if is_ranked {
+            self.get_admission()
+                .set_unreachable_operators(list_unreachable_operators(self.get_node()));
+        }
         let is_slow = counts.total_delay > MAX_MEAN_DELAY.mul_f64(counts.served_count as f64);
         self.get_node().set_backlogged(is_overloaded || is_slow);
     }
@@ -155,4 +161,12 @@ pub trait Ingress: Send + Sync + Sized + 'static {
         pass::serve_jobs(self, jobs);
         has_jobs
     }
+}
+
+fn list_unreachable_operators(node: &Node) -> OperatorSet {
+    let is_unreachable = |operator: &OperatorIndex| {
+        let (reachable_count, count) = node.ownership.links.count_nodes(*operator);
+        reachable_count < count
+    };
+    node.operator.iter_peers().filter(is_unreachable).collect()
 }

@@ -11,6 +11,7 @@ use splitpass_node::admission::{
     Admission, AdmissionParameters, Arrival, Now, Origin, PacketResult, REQUEST_LIFETIME,
     RateLimitConfig, Rejection, SourceClass,
 };
+use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::transport::PriorityKey;
 use splitpass_protocol::{AccountId, AttemptId, OperatorIndex};
 
@@ -30,6 +31,8 @@ const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 const TIME_SLICE: f64 = 3000.0;
 /// How long the receiver waits for a datagram while jobs are queued.
 const POLL_TIMEOUT: Duration = Duration::from_millis(1);
+/// The time from a peer's pause until a heartbeat to it has failed.
+const HEARTBEAT_DELAY: Duration = Duration::from_secs(2);
 /// The defaults of `node.toml`.
 const OVERLOAD_TIMEOUT: Duration = Duration::from_millis(60);
 const BATCH_DELAY: Duration = Duration::from_millis(2);
@@ -61,6 +64,8 @@ pub(super) struct Node {
     worker_cost: f64,
     /// Whether the receiver waits for a datagram, and so has no [`NodeEvent::Receive`] scheduled.
     is_receiver_idle: bool,
+    /// When the node last noted which peers are paused.
+    heartbeat_time: Duration,
     /// By login.
     channels: Vec<Channel>,
 }
@@ -99,6 +104,7 @@ impl Node {
             kernel_cost: 0.0,
             worker_cost: 0.0,
             is_receiver_idle: true,
+            heartbeat_time: Duration::ZERO,
             channels: Vec::new(),
         }
     }
@@ -203,6 +209,12 @@ impl Node {
         let (costs, is_socket_empty) = (&world.scenario.costs, self.socket.is_empty());
         // A fair scheduler gives the receiver as much time as the workers have had.
         let max_cost = std::mem::take(&mut self.worker_cost).max(TIME_SLICE * world.scenario.speed);
+        if self.heartbeat_time + HEARTBEAT_DELAY / 5 <= world.now {
+            self.heartbeat_time = world.now;
+            self.admission.set_unreachable_operators(OperatorSet::from_fn(|it| {
+                world.scenario.has_been_paused(it.to_offset(), world.now, HEARTBEAT_DELAY)
+            }));
+        }
         let mut cost = 0.0;
         while cost < max_cost
             && let Some((arrival_time, packet)) = self.socket.pop_front()
