@@ -13,8 +13,8 @@ use super::threshold::RankThreshold;
 pub const BATCH_LENGTH: usize = 8;
 /// The batches that a worker takes at once. More would lengthen every step of a login in progress.
 pub(super) const PASS_BATCH_COUNT: usize = 4;
-/// A worker that is still awake this long after the last wake-up is busy or stalled.
-const BUSY_DURATION: Duration = Duration::from_millis(1);
+/// If no worker has been woken or has taken a pass for this long, those that are awake are stalled.
+const BUSY_DURATION: Duration = Duration::from_millis(2);
 /// While packets wait too, one batch in this many is a TLS handshake.
 const CONNECTION_PERIOD: usize = 16;
 /// How long a request is of use. By then its client has retransmitted it, or has finished without it.
@@ -119,8 +119,8 @@ pub(super) struct Queue<T> {
     connections: Lane<T>,
     pub(super) max_lane_length: usize,
     is_worker_awake: Vec<bool>,
-    /// When a worker was last woken.
-    wake_time: Duration,
+    /// When a worker was last woken, or took jobs.
+    activity_time: Duration,
     overload_timeout: Duration,
     max_batch_delay: Duration,
     sequence_number: u64,
@@ -165,7 +165,7 @@ impl<T> Queue<T> {
             connections: build_lane(),
             max_lane_length: MAX_LENGTH_PER_WORKER * worker_count,
             is_worker_awake: vec![false; worker_count],
-            wake_time: Duration::ZERO,
+            activity_time: Duration::ZERO,
             overload_timeout,
             max_batch_delay,
             sequence_number: 0,
@@ -246,9 +246,9 @@ impl<T> Queue<T> {
             + self.shed_jobs.len().div_ceil(PASS_BATCH_COUNT * BATCH_LENGTH);
         let awake_count = self.is_worker_awake.iter().filter(|is_awake| **is_awake).count();
         let index = self.is_worker_awake.iter().position(|is_awake| !is_awake)?;
-        let running_count = if now > self.wake_time + BUSY_DURATION { 0 } else { awake_count };
+        let running_count = if now > self.activity_time + BUSY_DURATION { 0 } else { awake_count };
         (batch_count > PASS_BATCH_COUNT * running_count).then(|| {
-            (self.is_worker_awake[index], self.wake_time) = (true, now);
+            (self.is_worker_awake[index], self.activity_time) = (true, now);
             index
         })
     }
@@ -341,6 +341,9 @@ impl<T> Queue<T> {
             }
         }
         self.is_worker_awake[worker_index] = !jobs.is_empty();
+        if !jobs.is_empty() {
+            self.activity_time = now;
+        }
         jobs
     }
 

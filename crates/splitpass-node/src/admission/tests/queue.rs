@@ -61,14 +61,14 @@ fn a_busy_node_holds_no_partial_batch_and_wakes_a_second_worker_only_for_a_secon
 }
 
 #[test]
-fn a_busy_or_stalled_worker_delays_a_job_by_at_most_a_millisecond() {
+fn a_busy_or_stalled_worker_delays_a_job_by_at_most_two_milliseconds() {
     let mut worker = Worker::new(0);
     worker.submit_starts(1);
     assert_eq!(worker.admission.poll_worker(Duration::ZERO), Some(0));
     assert_eq!(worker.admission.take_pass(0, MILLISECOND).len(), 1);
     worker.submit_starts(1);
     let poll_worker = |time_ms: u32| worker.admission.poll_worker(time_ms * MILLISECOND);
-    assert_eq!([1, 2].map(poll_worker), [None, Some(1)]);
+    assert_eq!([3, 4].map(poll_worker), [None, Some(1)]);
 }
 
 #[test]
