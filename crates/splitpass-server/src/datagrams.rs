@@ -12,6 +12,7 @@ use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use splitpass_node::Ingress;
 use splitpass_protocol::transport::link::LINK_VERSION;
+use splitpass_store::CommitSchedule;
 use tokio::runtime::Handle;
 
 use crate::relay_link::LinkCarrier;
@@ -135,10 +136,15 @@ fn receive_datagrams(
         }
         server.wake_workers();
         if is_drained {
-            let (commit_time, now) = (server.store.get_next_commit_time(), Instant::now());
-            let interval = server.config.storage.get_commit_interval();
-            let max_delay = server.admission.get_load().batch_delay;
-            std::thread::sleep(compute_read_delay(commit_time, interval, now).min(max_delay));
+            let CommitSchedule { next_time, interval } = server.store.get_commit_schedule();
+            let min_interval = server.config.storage.get_commit_interval();
+            // Slow commits lengthen the batches by as much as they stretch the interval.
+            let max_delay = match server.admission.get_load().batch_delay {
+                Duration::ZERO => Duration::ZERO,
+                delay => delay + interval.saturating_sub(min_interval),
+            };
+            let delay = compute_read_delay(next_time, interval.max(min_interval), Instant::now());
+            std::thread::sleep(delay.min(max_delay));
         }
     }
 }

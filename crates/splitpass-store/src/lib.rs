@@ -31,6 +31,7 @@ pub use self::directory::{is_complete_backup, list_entries};
 pub use self::error::DiskError;
 pub use self::excerpt::StoreExcerpt;
 pub use self::log::format as log_format;
+pub use self::log::pacer::CommitSchedule;
 pub use self::options::StoreOptions;
 pub use self::statistics::StoreStatistics;
 pub use self::store::DiskStore;

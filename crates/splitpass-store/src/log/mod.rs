@@ -1,7 +1,7 @@
 //! The write-ahead log.
 
 pub mod format;
-mod pacer;
+pub(crate) mod pacer;
 pub(crate) mod queue;
 pub(crate) mod replay;
 pub(crate) mod segments;

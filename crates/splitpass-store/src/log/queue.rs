@@ -11,6 +11,7 @@ use parking_lot::{Condvar, Mutex};
 use splitpass_protocol::store::{StoreError, WriteBatch};
 
 use super::format::GroupBuilder;
+use super::pacer::CommitSchedule;
 
 /// How long an idle writer leaves a batch that nobody waits for in memory only. A crash before the
 /// commit restores a login's attempt.
@@ -38,7 +39,7 @@ pub(crate) struct LogQueue {
     writer_condition: Condvar,
     written_position: AtomicU64,
     durable_position: AtomicU64,
-    pub(super) next_commit_time: Mutex<Instant>,
+    pub(super) schedule: Mutex<CommitSchedule>,
 }
 
 struct State {
@@ -100,7 +101,10 @@ impl LogQueue {
             writer_condition: Condvar::new(),
             written_position: AtomicU64::new(position),
             durable_position: AtomicU64::new(position),
-            next_commit_time: Mutex::new(Instant::now()),
+            schedule: Mutex::new(CommitSchedule {
+                next_time: Instant::now(),
+                interval: Duration::ZERO,
+            }),
         }
     }
 

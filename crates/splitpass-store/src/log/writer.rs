@@ -6,7 +6,7 @@ use std::{io, thread};
 
 use splitpass_protocol::store::StoreError;
 
-use super::pacer::CommitPacer;
+use super::pacer::{CommitPacer, CommitSchedule};
 use super::segments::Segment;
 use crate::DiskStore;
 use crate::engine::{Engine, POLL_INTERVAL, RETRY_INTERVAL};
@@ -23,10 +23,9 @@ pub(crate) struct LogWriter {
 }
 
 impl DiskStore {
-    /// Returns the earliest time of the next group commit. Under sustained load, commits begin at that
-    /// time and then once per [`crate::StoreOptions::commit_interval`].
-    pub fn get_next_commit_time(&self) -> Instant {
-        *self.engine.log.next_commit_time.lock()
+    /// Returns when the next group commits begin under sustained load.
+    pub fn get_commit_schedule(&self) -> CommitSchedule {
+        *self.engine.log.schedule.lock()
     }
 }
 
@@ -37,9 +36,8 @@ impl LogWriter {
         let mut pacer = CommitPacer::new(engine.options.commit_interval, Instant::now());
         while let Some((group, last_position)) = engine.log.take_group(buffer) {
             let start_time = Instant::now();
-            let next_commit_time =
-                pacer.record_commit(start_time, engine.is_backlogged.load(Relaxed));
-            *engine.log.next_commit_time.lock() = next_commit_time;
+            let schedule = pacer.record_commit(start_time, engine.is_backlogged.load(Relaxed));
+            *engine.log.schedule.lock() = schedule;
             buffer = group.encode_group(engine.store_id, engine.log.get_durable_position() + 1);
             while let Err(error) = self.append_group(engine, &buffer, last_position) {
                 if !engine.log.has_failed() {
@@ -54,13 +52,14 @@ impl LogWriter {
             engine.log.complete_group(last_position);
             engine.notify_capacity();
             let duration = start_time.elapsed();
+            pacer.record_duration(duration);
             engine.counters.log_written_bytes.fetch_add(buffer.len() as u64, Relaxed);
             engine.counters.sync_count.fetch_add(1, Relaxed);
             engine.counters.sync_nanoseconds.fetch_add(duration.as_nanos() as u64, Relaxed);
             if buffer.capacity() > MAX_RETAINED_BUFFER_BYTES {
                 buffer = Vec::new();
             }
-            thread::sleep(next_commit_time.saturating_duration_since(Instant::now()));
+            thread::sleep(schedule.next_time.saturating_duration_since(Instant::now()));
         }
     }
 
