@@ -20,7 +20,7 @@ pub struct NodeConfig {
     pub operator: OperatorIndex,
     /// The node's number within its operator.
     pub node: NodeId,
-    /// Threads that serve clients. The default is one per core.
+    /// Threads that serve clients. The default is two thirds of the cores, rounded up.
     pub worker_threads: Option<NonZeroUsize>,
     /// Origins of the web pages that may read replies, or `"*"` for all.
     #[serde(default)]

@@ -38,6 +38,13 @@ struct Worker {
     thread: JoinHandle<()>,
 }
 
+/// Leaves a third of the cores to the receiver, the log and the kernel's network stack. All workers
+/// depend on those, and more workers only compete with them. See `journal/wake-ups.md`.
+pub(crate) fn count_default_workers() -> usize {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    core_count - core_count / 3
+}
+
 impl Runtimes {
     /// Starts the threads.
     pub fn start(worker_count: usize) -> io::Result<Self> {

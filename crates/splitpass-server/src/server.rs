@@ -28,7 +28,7 @@ use crate::load_samples::sample_load;
 use crate::monitoring::{Metrics, serve_monitoring};
 use crate::peer::serve_peers;
 use crate::relay_link::RelayLinks;
-use crate::runtimes::{Executors, Runtimes};
+use crate::runtimes::{Executors, Runtimes, count_default_workers};
 use crate::shutdown::Shutdown;
 use crate::sockets::{
     BACKLOG, ConnectionLimit, bind_datagram_sockets, bind_listener, bind_listeners,
@@ -66,8 +66,7 @@ pub fn run(mut config: NodeConfig) -> Result<(), ServerError> {
     memory::apply_memory_limit(&mut config, memory::read_memory_limit_bytes());
     let audit_log = AuditLog::open(&config.files.audit_log)?;
     let _log_guard = crate::logging::install_subscriber(&config.log, Some(Arc::clone(&audit_log)))?;
-    let worker_count = (config.worker_threads.or(std::thread::available_parallelism().ok()))
-        .map_or(1, NonZeroUsize::get);
+    let worker_count = config.worker_threads.map_or_else(count_default_workers, NonZeroUsize::get);
     let runtimes = Runtimes::start(worker_count).map_err(ServerError::Runtime)?;
     let result = runtimes.background.block_on(serve_until_signal(
         config,

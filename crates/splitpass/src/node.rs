@@ -13,7 +13,7 @@ use splitpass_setup::files::read_cluster;
 pub struct ServeArguments {
     #[command(flatten)]
     config: ConfigFile,
-    /// Threads that serve clients, unless node.toml sets worker_threads [default: one per core]
+    /// Threads that serve clients, unless node.toml sets worker_threads [default: two per three cores]
     #[arg(long, value_name = "N")]
     worker_threads: Option<NonZeroUsize>,
     /// Shut down when standard input ends, so that a child process never outlives its parent
