@@ -48,6 +48,9 @@ pub(super) struct Schedule {
 struct Check {
     confirmation: Confirmation,
     delay: Duration,
+    /// When an unfinished handshake was first checked. Until a proof arrives, its attempt has an entry
+    /// of known age, so the log need not be read. A flood's attempts are checked five times each.
+    first_time: Option<Duration>,
 }
 
 /// One round's state for one attempt that is still in the log, or has a reservation.
@@ -105,7 +108,7 @@ impl Schedule {
 
 /// Schedules a check of an entry or a reservation that has no handshake at this node.
 pub(super) fn schedule(node: &Node, confirmation: Confirmation) {
-    let check = Check { confirmation, delay: FIRST_DELAY };
+    let check = Check { confirmation, delay: FIRST_DELAY, first_time: None };
     node.login.checks.insert(node.environment.get_monotonic_time(), check);
 }
 
@@ -124,7 +127,8 @@ pub(super) async fn run_checks(node: Arc<Node>) {
             handshake.key.to_confirmation(handshake.account)
         });
         for confirmation in unfinished.await {
-            state.checks.insert(now, Check { confirmation, delay: FIRST_DELAY });
+            let check = Check { confirmation, delay: FIRST_DELAY, first_time: Some(now) };
+            state.checks.insert(now, check);
             pacer.add_cost(CHECK_COST).await;
         }
 
@@ -142,8 +146,16 @@ async fn run_round(node: &Arc<Node>, limits: &Limits, now: Duration, pacer: &mut
     for _ in 0..MAX_BATCH_COUNT {
         let mut queries = Vec::new();
         for check in node.login.checks.take_due(now) {
-            queries.extend(begin_query(node, limits, check));
-            pacer.add_cost(ROW_COST).await;
+            let is_unproved =
+                |_: &_| confirmation::get_version(node, &check.confirmation.attempt).is_none();
+            let Some(first_time) = check.first_time.filter(is_unproved) else {
+                queries.extend(read_query(node, limits, Check { first_time: None, ..check }));
+                pacer.add_cost(ROW_COST).await;
+                continue;
+            };
+            let is_final = now.saturating_sub(first_time) > 2 * limits.context_lifetime;
+            queries.push(PeerQuery::new(check, is_final, Holding::Entry));
+            pacer.add_cost(CHECK_COST).await;
         }
         if !queries.is_empty() {
             let (task, batch) = ask_peers(Arc::clone(node), queries).remote_handle();
@@ -165,11 +177,11 @@ async fn run_round(node: &Arc<Node>, limits: &Limits, now: Duration, pacer: &mut
     }
 }
 
-/// Returns `None` if the peers need not be asked in this round.
-fn begin_query(node: &Node, limits: &Limits, check: Check) -> Option<PeerQuery> {
+/// Reads what the attempt occupies. Returns `None` if the peers need not be asked in this round.
+fn read_query(node: &Node, limits: &Limits, check: Check) -> Option<PeerQuery> {
     let key = EntryKey::from(&check.confirmation);
     let Ok(log) = AttemptLog::load(node, &check.confirmation.account) else {
-        reschedule(node, check.confirmation, UNREACHABLE_DELAY);
+        repeat_after_failure(node, check.confirmation);
         return None;
     };
     let entry = log.get_entries().iter().find(|entry| entry.key == key);
@@ -193,15 +205,7 @@ fn begin_query(node: &Node, limits: &Limits, check: Check) -> Option<PeerQuery> 
         let age = expiry.abs_diff(node.get_aging_stamp() + limits.attempt_lifetime);
         age > 2 * limits.context_lifetime + FIRST_DELAY
     });
-    Some(PeerQuery {
-        check,
-        is_final,
-        holding,
-        credentials: Vec::new(),
-        signatures: Vec::new(),
-        client_signatures: Vec::new(),
-        answer_count: 0,
-    })
+    Some(PeerQuery::new(check, is_final, holding))
 }
 
 /// Collects the peers' signatures or credentials, and the client's signatures from peers that form no
@@ -285,7 +289,7 @@ async fn call_peers(
 }
 
 fn finish_query(node: &Node, cluster: &Cluster, query: PeerQuery) {
-    let PeerQuery { check: Check { confirmation, delay }, is_final, .. } = query;
+    let PeerQuery { check: check @ Check { confirmation, .. }, is_final, .. } = query;
     let mut signature_count = query.signatures.len();
     if signature_count >= THRESHOLD {
         let is_valid = |signature: &&OperatorSignature| {
@@ -307,15 +311,15 @@ fn finish_query(node: &Node, cluster: &Cluster, query: PeerQuery) {
     } else if query.holding == Holding::Reservation {
         schedule(node, confirmation);
     } else if signature_count + silent_count >= THRESHOLD {
-        reschedule(node, confirmation, UNREACHABLE_DELAY);
+        repeat_after_failure(node, confirmation);
     } else if !is_final {
-        reschedule(node, confirmation, (3 * delay).min(MAX_DELAY));
+        reschedule(node, Check { delay: (3 * check.delay).min(MAX_DELAY), ..check });
     }
 }
 
 /// Repeats the query until the attempt has no residual evaluation, or the peers have forgotten it.
 fn finish_residual_query(node: &Node, query: &PeerQuery) {
-    let Check { confirmation, delay } = query.check;
+    let check @ Check { confirmation, .. } = query.check;
     let mut is_removed = remove_evaluations(node, query) == Ok(true);
     if !is_removed && !query.client_signatures.is_empty() {
         let result =
@@ -327,9 +331,9 @@ fn finish_residual_query(node: &Node, query: &PeerQuery) {
     }
     let silent_count = OPERATOR_COUNT - 1 - query.answer_count;
     if silent_count > 0 && query.credentials.len() + silent_count >= THRESHOLD {
-        reschedule(node, confirmation, UNREACHABLE_DELAY);
+        repeat_after_failure(node, confirmation);
     } else if !query.is_final {
-        reschedule(node, confirmation, (3 * delay).min(MAX_DELAY));
+        reschedule(node, Check { delay: (3 * check.delay).min(MAX_DELAY), ..check });
     }
 }
 
@@ -348,12 +352,28 @@ fn remove_evaluations(node: &Node, query: &PeerQuery) -> Result<bool, StoreError
     Ok(is_removed)
 }
 
-fn reschedule(node: &Node, confirmation: Confirmation, delay: Duration) {
-    let due_time = node.environment.get_monotonic_time() + delay;
-    node.login.checks.insert(due_time, Check { confirmation, delay });
+/// Such checks repeat for as long as the log has the attempt.
+fn repeat_after_failure(node: &Node, confirmation: Confirmation) {
+    reschedule(node, Check { confirmation, delay: UNREACHABLE_DELAY, first_time: None });
+}
+
+fn reschedule(node: &Node, check: Check) {
+    node.login.checks.insert(node.environment.get_monotonic_time() + check.delay, check);
 }
 
 impl PeerQuery {
+    fn new(check: Check, is_final: bool, holding: Holding) -> Self {
+        Self {
+            check,
+            is_final,
+            holding,
+            credentials: Vec::new(),
+            signatures: Vec::new(),
+            client_signatures: Vec::new(),
+            answer_count: 0,
+        }
+    }
+
     fn has_quorum(&self, credential: CredentialId) -> bool {
         self.credentials.iter().filter(|it| it.1 == credential).count() >= THRESHOLD
     }
