@@ -1,5 +1,6 @@
 //! The metrics that the transport records. No label depends on a client's input.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use prometheus_client::metrics::counter::Counter;
@@ -17,6 +18,8 @@ const DURATION_BUCKETS_S: [f64; 13] =
 pub(crate) struct Metrics {
     requests: Family<RequestLabels, Counter>,
     request_durations: Family<Label<&'static str>, Histogram, fn() -> Histogram>,
+    /// The series of successful requests and of durations by kind, which appear on first use.
+    request_series: [OnceLock<(Counter, Histogram)>; RequestKind::VARIANTS.len()],
     connections: Family<Label<&'static str>, Counter>,
     packets: Family<RequestLabels, Counter>,
     /// The series of `packets` by class and result, so that a refusal takes no lock.
@@ -28,7 +31,7 @@ pub(crate) struct Metrics {
     pub(crate) has_reload_failed: Gauge,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, IntoStaticStr)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, IntoStaticStr, VariantArray)]
 #[strum(serialize_all = "snake_case")]
 pub(crate) enum RequestKind {
     Start,
@@ -79,6 +82,7 @@ impl Default for Metrics {
             packet_counters,
             requests: Family::default(),
             request_durations: Family::new_with_constructor(|| Histogram::new(DURATION_BUCKETS_S)),
+            request_series: Default::default(),
             connections,
             link_messages: Family::default(),
             capped_relay_packets: Counter::default(),
@@ -91,9 +95,16 @@ impl Default for Metrics {
 
 impl Metrics {
     pub(crate) fn record_request(&self, kind: RequestKind, reply: &Reply, duration: Duration) {
-        self.count_request(kind, reply.result.as_ref().map_or_else(get_refusal_name, |_| "ok"));
-        let labels = [("kind", kind.into())];
-        self.request_durations.get_or_create(&labels).observe(duration.as_secs_f64());
+        let build_labels = |result| [("kind", kind.into()), ("result", result)];
+        let (success_count, durations) = self.request_series[kind as usize].get_or_init(|| {
+            let durations = self.request_durations.get_or_create_owned(&[("kind", kind.into())]);
+            (self.requests.get_or_create_owned(&build_labels("ok")), durations)
+        });
+        match &reply.result {
+            Ok(_) => success_count.inc(),
+            Err(it) => self.requests.get_or_create(&build_labels(get_refusal_name(it))).inc(),
+        };
+        durations.observe(duration.as_secs_f64());
     }
 
     pub(crate) fn record_packet(&self, class: SourceClass, result: PacketResult) {
@@ -136,10 +147,6 @@ impl Metrics {
             "Whether the last reload of keys and certificates failed",
             self.has_reload_failed.clone(),
         );
-    }
-
-    fn count_request(&self, kind: RequestKind, result: &'static str) {
-        self.requests.get_or_create(&[("kind", kind.into()), ("result", result)]).inc();
     }
 }
 

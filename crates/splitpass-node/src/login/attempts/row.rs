@@ -54,7 +54,11 @@ impl Row {
         let (header, expiry_ms) = build_attempts_header(expiries.max().unwrap_or_default());
         let single = self.find_single_attempt().filter(|it| it.build_row(expiry_ms) == *self);
         let body = single.map_or(Body::Whole(self), Body::Single);
-        borsh::to_vec(&(header, body)).expect("writing to a Vec cannot fail")
+        // The store keeps the buffer, and would copy one that has spare capacity.
+        let value = (header, body);
+        let mut bytes = Vec::with_capacity(borsh::object_length(&value).unwrap_or(0));
+        value.serialize(&mut bytes).expect("writing to a Vec cannot fail");
+        bytes
     }
 
     pub(super) fn decode_value(bytes: &[u8]) -> Result<Self, DecodeError> {
