@@ -46,6 +46,8 @@ struct State {
     group: GroupBuilder,
     group_signal: Signal,
     is_requested: bool,
+    /// Whether the writer waits without a timeout, so that a batch must wake it.
+    is_writer_idle: bool,
     /// The last position and the signal of the group that the writer holds.
     committing: Option<(u64, Signal)>,
     /// When the writer took the group in `committing`.
@@ -92,6 +94,7 @@ impl LogQueue {
                 group: GroupBuilder::default(),
                 group_signal: Signal::new(),
                 is_requested: false,
+                is_writer_idle: false,
                 committing: None,
                 commit_start_time: Instant::now(),
                 is_stall_logged: false,
@@ -143,9 +146,10 @@ impl LogQueue {
     pub(crate) fn push_batch(&self, batch: &WriteBatch) -> Result<u64, StoreError> {
         let mut state = self.state.lock();
         state.check_capacity()?;
-        let was_empty = state.group.is_empty();
         state.group.push_batch(batch);
-        if was_empty || state.group.get_payload_bytes() >= FULL_GROUP_BYTES {
+        if mem::take(&mut state.is_writer_idle)
+            || state.group.get_payload_bytes() >= FULL_GROUP_BYTES
+        {
             self.writer_condition.notify_one();
         }
         Ok(self.written_position.fetch_add(1, Ordering::AcqRel) + 1)
@@ -174,16 +178,29 @@ impl LogQueue {
     }
 
     /// Blocks until a group is due and returns it with its last position, or `None` after `close`.
-    pub(crate) fn take_group(&self, buffer: Vec<u8>) -> Option<(GroupBuilder, u64)> {
+    ///
+    /// Batches that arrive within `busy_duration` do not wake the writer before one is requested.
+    pub(crate) fn take_group(
+        &self,
+        buffer: Vec<u8>,
+        busy_duration: Duration,
+    ) -> Option<(GroupBuilder, u64)> {
         let mut state = self.state.lock();
-        self.writer_condition
-            .wait_while(&mut state, |state| state.group.is_empty() && !state.is_closing);
         let may_wait = |state: &mut State| {
             !state.is_requested
                 && !state.is_closing
                 && state.group.get_payload_bytes() < FULL_GROUP_BYTES
         };
-        self.writer_condition.wait_while_for(&mut state, may_wait, UNREQUESTED_COMMIT_DELAY);
+        if !busy_duration.is_zero() {
+            self.writer_condition.wait_while_for(&mut state, may_wait, busy_duration);
+        }
+        if busy_duration.is_zero() || state.group.is_empty() {
+            self.writer_condition.wait_while(&mut state, |state| {
+                state.is_writer_idle = state.group.is_empty() && !state.is_closing;
+                state.is_writer_idle
+            });
+            self.writer_condition.wait_while_for(&mut state, may_wait, UNREQUESTED_COMMIT_DELAY);
+        }
         if state.group.is_empty() {
             return None;
         }

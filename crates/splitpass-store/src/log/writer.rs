@@ -34,8 +34,11 @@ impl LogWriter {
     pub(crate) fn commit_groups(mut self, engine: &Engine) {
         let mut buffer = Vec::new();
         let mut pacer = CommitPacer::new(engine.options.commit_interval, Instant::now());
-        while let Some((group, last_position)) = engine.log.take_group(buffer) {
-            let start_time = Instant::now();
+        let (mut start_time, mut busy_duration) = (Instant::now(), Duration::ZERO);
+        while let Some((group, last_position)) = engine.log.take_group(buffer, busy_duration) {
+            let previous_time = std::mem::replace(&mut start_time, Instant::now());
+            let is_busy = start_time - previous_time < 2 * engine.options.commit_interval;
+            busy_duration = if is_busy { engine.options.commit_interval } else { Duration::ZERO };
             let schedule = pacer.record_commit(start_time, engine.is_backlogged.load(Relaxed));
             *engine.log.schedule.lock() = schedule;
             buffer = group.encode_group(engine.store_id, engine.log.get_durable_position() + 1);
