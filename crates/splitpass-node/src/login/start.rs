@@ -329,10 +329,16 @@ impl Start {
     fn decide(&mut self) -> Result<(Snapshot, Decision), Refusal> {
         let (Context { node, limits, .. }, request) = (&*self.context, &self.request);
         let account = &request.account;
+        // The read precedes the lock, so that a wait for the disk or for a processor blocks no other worker.
+        let early_revision = node.store.get_login_revision(&account.0);
+        let early_record = credential::load_record(node, account);
         let guard = node.lock_account(account);
         let epochs = guard.check_epochs(request.epochs)?;
         let revision = node.store.get_login_revision(&account.0);
-        let record = credential::load_record(node, account)?;
+        let record = match revision == early_revision {
+            true => early_record?,
+            false => credential::load_record(node, account)?,
+        };
         // A write may have replaced the keys while the start waited.
         let verification = self.verification.filter(|it| it.version == record.version);
         let confirmed_version = confirmation::get_version(node, &self.attempt);
