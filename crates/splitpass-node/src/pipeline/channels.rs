@@ -9,6 +9,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 use splitpass_crypto::{ChannelKeys, DecapsulationJob, Element, EncapsulatedKey, SymmetricKey};
 use splitpass_protocol::AccountId;
 use splitpass_protocol::encoding::{DecodeError, decode, encode};
@@ -50,7 +51,7 @@ pub(super) struct Channel {
     /// The claims, finishes, and releases or confirmations for which admitted starts have paid.
     credits: [AtomicU32; 3],
     /// In ascending order of counter.
-    slots: Mutex<Vec<(u32, Slot)>>,
+    slots: Mutex<SmallVec<[(u32, Slot); 2]>>,
 }
 
 enum Slot {
@@ -85,14 +86,10 @@ impl Channels {
         Self(ExpiringMap::new(max_channel_count))
     }
 
-    /// Counts a packet, and returns whether it is among the first that name a channel in memory.
-    ///
-    /// Anyone can name a channel, so only these may precede new operations under overload.
-    pub(super) fn count_packet(&self, packet: &RequestPacket) -> bool {
-        let RequestBody::Sealed(sealed) = &packet.body else { return false };
-        let increment = |count| (count < MAX_PREFERRED_PACKET_COUNT).then_some(count + 1);
-        (self.find_channel(sealed))
-            .is_some_and(|it| it.packet_count.try_update(Relaxed, Relaxed, increment).is_ok())
+    /// Returns the channel that `packet` names, if it is in memory.
+    pub(super) fn find_packet_channel(&self, packet: &RequestPacket) -> Option<Arc<Channel>> {
+        let RequestBody::Sealed(sealed) = &packet.body else { return None };
+        self.find_channel(sealed)
     }
 
     fn find_channel(&self, request: &SealedRequest) -> Option<Arc<Channel>> {
@@ -101,13 +98,17 @@ impl Channels {
     }
 }
 
-/// Returns `None` unless `sealed` names an unretired transport key.
-pub(super) fn find_keys(node: &Node, sealed: &SealedRequest) -> Option<KeySource> {
+/// Returns `None` unless `sealed` names an unretired transport key. `channel` is the one that it named on arrival.
+pub(super) fn find_keys(
+    node: &Node,
+    sealed: &SealedRequest,
+    channel: Option<Arc<Channel>>,
+) -> Option<KeySource> {
     let (cluster, key_epoch) = (node.cluster.read(), sealed.key_epoch);
     cluster.get_operator(node.operator).get_transport_key(key_epoch)?;
     let cluster_id = *cluster.get_id();
     drop(cluster);
-    if let Some(channel) = node.channels.find_channel(sealed) {
+    if let Some(channel) = channel.or_else(|| node.channels.find_channel(sealed)) {
         return Some(KeySource::Channel(channel));
     }
     Some(KeySource::KeyExchange(DecapsulationJob {
@@ -136,20 +137,21 @@ pub(super) fn open_channel(
     let (keys, key_epoch) = (NodeChannel(keys), sealed.key_epoch);
     let request = decode(&keys.open_request(node.id, sealed)?);
 
-    // A duplicate may have added the channel during the key exchange.
-    let mut shard = node.channels.0.lock_shard(&sealed.encapsulated_key);
-    if let Some(channel) = shard.get(&sealed.encapsulated_key) {
-        return (channel.key_epoch == key_epoch).then(|| (Arc::clone(channel), request));
-    }
     let channel = Arc::new(Channel {
         key_epoch,
         keys,
         packet_count: AtomicU32::new(0),
         first_start: OnceLock::new(),
         credits: Default::default(),
-        slots: Mutex::new(Vec::with_capacity(2)),
+        slots: Mutex::default(),
     });
     let now = node.environment.get_monotonic_time();
+
+    // A duplicate may have added the channel during the key exchange.
+    let mut shard = node.channels.0.lock_shard(&sealed.encapsulated_key);
+    if let Some(channel) = shard.get(&sealed.encapsulated_key) {
+        return (channel.key_epoch == key_epoch).then(|| (Arc::clone(channel), request));
+    }
     shard.insert(sealed.encapsulated_key, Arc::clone(&channel), now);
     Some((channel, request))
 }
@@ -166,6 +168,14 @@ pub(crate) async fn expire_channels(node: Arc<Node>) {
 }
 
 impl Channel {
+    /// Counts a packet, and returns whether it is among the channel's first.
+    ///
+    /// Anyone can name a channel, so only these may precede new operations under overload.
+    pub(super) fn count_packet(&self) -> bool {
+        let increment = |count| (count < MAX_PREFERRED_PACKET_COUNT).then_some(count + 1);
+        self.packet_count.try_update(Relaxed, Relaxed, increment).is_ok()
+    }
+
     /// Remembers the channel's first start, which its later requests continue.
     pub(super) fn record_start(&self, request: &Request) {
         if let Request::Start(start) = request {

@@ -112,15 +112,16 @@ pub trait Ingress: Send + Sync + Sized + 'static {
         respond: impl Responder,
     ) {
         let node = self.get_node();
-        let arrival =
-            Arrival { origin, datagram_age, has_channel: node.channels.count_packet(&packet) };
+        let channel = node.channels.find_packet_channel(&packet);
+        let has_channel = channel.as_ref().is_some_and(|channel| channel.count_packet());
+        let arrival = Arrival { origin, datagram_age, has_channel };
         let mut rank = self.get_admission().admit_packet(&packet, arrival, node.get_now());
         if rank.as_mut().is_ok_and(|rank| !admit_carrier(rank)) {
             rank =
                 Err(Rejection { result: PacketResult::RateLimited, hint: Some(Hint::RateLimited) });
         }
-        let (is_ranked, respond) = (!arrival.has_channel, Box::new(respond));
-        let packet = QueuedPacket { packet, origin, is_ranked, respond };
+        let (channel, respond) = (channel.filter(|_| has_channel), Box::new(respond));
+        let packet = QueuedPacket { packet, origin, channel, respond };
         match rank {
             Ok(rank) => Job(JobKind::Packet(Box::new(packet))).enqueue(self, rank, origin),
             Err(rejection) => packet.reject(&**self, rejection),

@@ -8,7 +8,7 @@ use splitpass_protocol::message::{Refusal, Reply, Request, Response};
 use splitpass_protocol::statement::{Certified, SessionClaims};
 use splitpass_protocol::transport::{Hint, ReplyBody, ReplyPacket, RequestBody, RequestPacket};
 
-use super::channels::{self, KeySource, Plaintext, ReplySlot};
+use super::channels::{self, Channel, KeySource, Plaintext, ReplySlot};
 use super::{BoxedResponder, Ingress};
 use crate::admission::{
     Arrival, Origin, PacketResult, Permit, Rank, Rejection, SourceClass, Verdict,
@@ -30,8 +30,8 @@ type Callback<I> = Box<dyn FnOnce(&Arc<I>, Verdict) + Send>;
 pub(super) struct QueuedPacket {
     pub packet: RequestPacket,
     pub origin: Origin,
-    /// False for a packet that comes first only because it names a channel.
-    pub is_ranked: bool,
+    /// Present if the packet comes first only because it names this channel, and so has no rank.
+    pub channel: Option<Arc<Channel>>,
     pub respond: BoxedResponder,
 }
 
@@ -75,17 +75,19 @@ pub(super) fn serve_jobs<I: Ingress>(ingress: &Arc<I>, jobs: Vec<(Job<I>, Verdic
     for (job, verdict) in jobs {
         match (job.0, verdict) {
             (JobKind::Packet(queued), Ok(permit)) => match &queued.packet.body {
-                RequestBody::Sealed(sealed) => match channels::find_keys(node, sealed) {
-                    Some(KeySource::KeyExchange(job)) => {
-                        key_exchanges.push(job);
-                        first_packets.push((queued, permit));
+                RequestBody::Sealed(sealed) => {
+                    match channels::find_keys(node, sealed, queued.channel.clone()) {
+                        Some(KeySource::KeyExchange(job)) => {
+                            key_exchanges.push(job);
+                            first_packets.push((queued, permit));
+                        }
+                        Some(KeySource::Channel(channel)) => {
+                            let plaintext = channels::open_request(node, channel, sealed);
+                            pass.accept_packet(*queued, permit, plaintext);
+                        }
+                        None => pass.accept_packet(*queued, permit, None),
                     }
-                    Some(KeySource::Channel(channel)) => {
-                        let plaintext = channels::open_request(node, channel, sealed);
-                        pass.accept_packet(*queued, permit, plaintext);
-                    }
-                    None => pass.accept_packet(*queued, permit, None),
-                },
+                }
                 unsealed => {
                     let body = unsealed.answer_unsealed(&node.get_cluster());
                     queued.answer(&**ingress, PacketResult::Served, body);
@@ -145,8 +147,8 @@ impl<I: Ingress> Pass<'_, I> {
             let body = ReplyBody::Hint(Hint::UnknownKey);
             return queued.answer(ingress, PacketResult::UnknownKey, Some(body));
         };
-        let QueuedPacket { packet, origin, is_ranked, respond } = queued;
-        let id = packet.get_id();
+        let QueuedPacket { packet, origin, respond, .. } = queued;
+        let (id, is_ranked) = (packet.get_id(), queued.channel.is_none());
         let Some(slot) = ReplySlot::claim(channel, id, respond) else {
             return ingress.record_packet(origin.class, PacketResult::Served);
         };
