@@ -266,9 +266,9 @@ async fn send_heartbeat(
     if let Ok(PeerResponse::Heartbeat(response)) = result {
         sample = Some((round_trip, ClockSample::new(response.clock, sent_at, round_trip)));
         // First, because the position and the claims may be signed with a new key.
-        if response.cluster_digest != *node.get_cluster().get_digest()
-            && let Err(error) = membership::exchange_cluster(node, operator, target.address).await
-        {
+        let exchange =
+            membership::exchange_updates(node, operator, target.address, response.cluster_digest);
+        if let Err(error) = exchange.await {
             tracing::debug!(%operator, %error, "the exchange of cluster.json failed");
         }
         if let Some(offered) = offered.filter(|it| response.position.as_ref() == Some(it)) {

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
+use splitpass_crypto::Digest;
 use splitpass_protocol::cluster::{
-    Cluster, ClusterDocument, ClusterError, NodeAddress, Reports, SignedUpdate,
+    Cluster, ClusterDocument, ClusterError, NodeAddress, OperatorUpdate, Reports, SignedUpdate,
 };
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::{Store, StoreError, Table, WriteBatch};
@@ -19,7 +20,7 @@ use crate::{Node, PeerError};
 
 const CLUSTER_KEY: &[u8] = b"recovery/cluster";
 pub(super) const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(2);
-/// No size limit ends another operator's placements, and each costs a write and an exchange with every peer.
+/// No size limit ends another operator's placements, and each costs an exchange with every peer.
 const MIN_PLACEMENT_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -70,6 +71,17 @@ impl Node {
         self.merge_peer_document(document)
     }
 
+    /// Takes those of a peer's `placements` that are valid and newer.
+    pub(super) fn merge_placements(
+        &self,
+        mut placements: Vec<SignedUpdate<OperatorUpdate>>,
+    ) -> Result<(), Refusal> {
+        self.advance_cluster(|cluster| {
+            self.defer_placements(&mut placements);
+            Ok(cluster.merge_placements(&placements))
+        })
+    }
+
     /// Merges the `document` of a new node of `sender`, unless it forks that operator's chain.
     pub(super) fn merge_offered_document(
         &self,
@@ -97,8 +109,8 @@ impl Node {
         self.get_keys().validate(&cluster)
     }
 
-    /// Leaves a placement within [`MIN_PLACEMENT_INTERVAL`] of the last to a later exchange, and a new
-    /// Argon2 profile in `document` to [`follow_majority`], unless this node has a vote.
+    /// Calls [`Self::defer_placements`], and leaves a new Argon2 profile in `document` to
+    /// [`follow_majority`], unless this node has a vote.
     ///
     /// A client writes under a profile that any three operators' nodes list. Only among the owners of
     /// partition 0 does that prove that no competing update will take the profile's index.
@@ -108,13 +120,18 @@ impl Node {
         {
             document.remove_latest_profile();
         }
+        self.defer_placements(&mut document.placements);
+        document
+    }
+
+    /// Leaves a placement within [`MIN_PLACEMENT_INTERVAL`] of its operator's last to a later exchange.
+    fn defer_placements(&self, placements: &mut Vec<SignedUpdate<OperatorUpdate>>) {
         let times = *self.ownership.membership.placement_times.lock();
         let now = self.environment.get_monotonic_time();
-        document.placements.retain(|signed| {
+        placements.retain(|signed| {
             let time = times[signed.update.operator.to_offset()];
             time.is_none_or(|time| time + MIN_PLACEMENT_INTERVAL <= now)
         });
-        document
     }
 
     /// Returns whether this node has no vote, and `document` adds both an Argon2 profile and the
@@ -146,7 +163,12 @@ impl Node {
         })?;
         if let Some(merged) = merged {
             let (cluster, now) = (self.get_cluster(), self.environment.get_monotonic_time());
-            store_update(self, &merged)?;
+            // After a restart, the first heartbeats bring the other operators' placements.
+            let [old, new] =
+                [&*cluster, &merged].map(|it| it.get_operator(self.operator).get_version());
+            if old != new || !Cluster::have_same_chains(cluster.get_digest(), merged.get_digest()) {
+                store_update(self, &merged)?;
+            }
             for operator in self.operator.iter_peers() {
                 let [old, new] = [&*cluster, &merged].map(|it| it.get_operator(operator));
                 if old.get_revision() == new.get_revision()
@@ -220,8 +242,28 @@ pub(crate) fn load_cluster(
     })
 }
 
+/// Exchanges what differs from the `cluster.json` that the node at `address` names by `digest`.
+pub(super) async fn exchange_updates(
+    node: &Node,
+    operator: OperatorIndex,
+    address: &NodeAddress,
+    digest: Digest,
+) -> Result<(), PeerError> {
+    let cluster = node.get_cluster();
+    if digest == *cluster.get_digest() {
+        return Ok(());
+    } else if !Cluster::have_same_chains(&digest, cluster.get_digest()) {
+        return exchange_cluster(node, operator, address).await;
+    }
+    let request = PeerRequest::ExchangePlacements(cluster.get_document().placements.clone());
+    match call(node, operator, address, request, EXCHANGE_TIMEOUT).await? {
+        PeerResponse::Placements(placements) => Ok(node.merge_placements(placements)?),
+        _ => Err(build_variant_error()),
+    }
+}
+
 /// Sends this node's `cluster.json` to `address` and merges the one that comes back.
-pub(crate) async fn exchange_cluster(
+async fn exchange_cluster(
     node: &Node,
     operator: OperatorIndex,
     address: &NodeAddress,

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_crypto::{Digest, Signature};
-use splitpass_protocol::cluster::{ClusterDocument, EntryVersion};
+use splitpass_protocol::cluster::{ClusterDocument, EntryVersion, OperatorUpdate, SignedUpdate};
 use splitpass_protocol::{NodeId, OPERATOR_COUNT, Partition, THRESHOLD, Timestamp};
 
 use super::{ClockReport, PartitionRange, SignedClaim, SignedPosition, SteadyClock};
@@ -32,6 +32,9 @@ pub enum PeerRequest {
         /// In ascending order.
         partitions: Vec<Partition>,
     },
+    /// As [`Self::ExchangeCluster`], between nodes with the same chains. Answered by
+    /// [`PeerResponse::Placements`].
+    ExchangePlacements(Vec<SignedUpdate<OperatorUpdate>>),
 }
 
 /// The response to a [`PeerRequest`].
@@ -55,6 +58,8 @@ pub enum PeerResponse {
         /// For how long the source has answered no heartbeat.
         silence_s: u32,
     },
+    /// The placements in the receiver's `cluster.json`, with the offered ones merged in.
+    Placements(Vec<SignedUpdate<OperatorUpdate>>),
 }
 
 /// Which peers a takeover accepts as sources, and how many it needs.

@@ -62,6 +62,10 @@ pub(crate) fn handle_peer_request(
             node.merge_pushed_document(*document)?;
             Ok(build_cluster_response(node))
         }
+        PeerRequest::ExchangePlacements(placements) => {
+            node.merge_placements(placements)?;
+            Ok(PeerResponse::Placements(node.get_cluster().get_document().placements.clone()))
+        }
         PeerRequest::GetCluster => Ok(build_cluster_response(node)),
         PeerRequest::OfferCluster(document) => {
             node.merge_offered_document(sender, *document)?;

@@ -143,14 +143,10 @@ impl Cluster {
     }
 
     /// Returns this cluster with those of `candidates` that are valid and newer, if there are any.
-    pub(super) fn merge_placements(
-        &self,
-        candidates: &[SignedUpdate<OperatorUpdate>],
-    ) -> Option<Self> {
+    pub fn merge_placements(&self, candidates: &[SignedUpdate<OperatorUpdate>]) -> Option<Self> {
         let mut candidates_to_try = candidates.iter().take(OPERATOR_COUNT);
         candidates_to_try.find(|signed| self.verify_placement(signed).is_some())?;
-        // A copy of the cluster would be faster, and add 1 KB to the npm package.
-        let mut cluster = Self::verify(self.document.clone()).ok()?;
+        let mut cluster = self.clone();
         cluster.adopt_placements(candidates);
         Some(cluster)
     }
