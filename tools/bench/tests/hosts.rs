@@ -121,6 +121,20 @@ fn runs_share_one_preload_while_hosts_are_added_and_faults_hit_one_range() {
 }
 
 #[test]
+fn balancers_replace_a_dead_node_and_later_runs_start_with_and_without_its_moves() {
+    let plan = TestPlan::new();
+    let options = "--balance --balance-argument=--dead-after=5 --fault kill:b3:1";
+    let table =
+        plan.measure("killed", &format!("--change-rate 2 --preload --duration 20 {options}"));
+    assert!(table.contains("| 3 | Moving 4 partitions from node 2 to node 1, because"), "{table}");
+    assert_eq!(find_row(&table, "a3 (operator-3)")[1], "4 to 8", "{table}");
+    for (name, options) in [("moved", ""), ("resharded", "--reshard")] {
+        let table = plan.measure(name, &format!("--change-rate 2 --duration 1 {options}"));
+        assert_eq!(find_row(&table, "0-1")[3], "all");
+    }
+}
+
+#[test]
 fn node_that_cannot_start_ends_the_run_on_every_host() {
     let arguments = format!("--name failed {WORKLOAD} --duration 1 --node-config misspelled=1");
     for output in TestPlan::new().run_on_all_hosts(&arguments) {

@@ -18,6 +18,8 @@ const MAX_DESTINATION_COUNT: usize = 5;
 /// While a destination copies, it forwards the requests. So one step adds at most the mean node's
 /// partitions divided by this.
 const STEP_DIVISOR: usize = 4;
+/// A node that has given up partitions helps another after [`Policy::health_s`] divided by this.
+const RELIEVED_HEALTH_DIVISOR: u32 = 10;
 /// Partitions return up to this utilization even from a less busy node.
 const IDLE_UTILIZATION: f32 = 0.5;
 /// Makes the number of partitions decide between idle nodes.
@@ -356,7 +358,7 @@ impl<'a> Planner<'a> {
         let mut candidates: Vec<_> = self.reports.values().copied().collect();
         candidates.retain(|report| {
             let min_health_s = match self.relieved_nodes.contains(&report.node) && !is_dead {
-                true => self.policy.health_s,
+                true => self.policy.health_s / RELIEVED_HEALTH_DIVISOR,
                 false => 0,
             };
             self.can_receive(report, min_health_s)
@@ -435,12 +437,11 @@ impl<'a> Planner<'a> {
             && report.load.health_s >= min_health_s.max(1)
     }
 
-    /// The log and the old pages of a checkpoint hold a new partition a second time.
     fn has_room(&self, report: &NodeReport, count: usize, max_utilization: f32) -> bool {
         let added_bytes = (self.get_added_count(report.node) + count) as u64 * self.partition_bytes;
         let reserve_bytes = RESERVE_BYTES + (report.disk.database_bytes + added_bytes) / 4;
         self.predict_utilization(report, count) <= max_utilization
-            && 2 * added_bytes + reserve_bytes <= report.disk.available_bytes
+            && added_bytes + reserve_bytes <= report.disk.available_bytes
     }
 
     /// Returns the node's utilization with `count` partitions more than the plan has given it.

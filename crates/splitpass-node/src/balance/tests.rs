@@ -139,8 +139,8 @@ fn no_move_starts_while_no_sibling_has_room() {
 fn a_destination_takes_only_what_its_cpu_and_disk_hold() {
     let mut fixture = Fixture::new(3);
     fixture.get_report(2).load.utilization = 0.8;
-    // 1 GiB and a quarter of the database stay free, and a partition of 0.1 GiB counts 2.25 times.
-    fixture.get_report(3).disk.available_bytes = 6 << 30;
+    // 1 GiB and a quarter of the database stay free, and a partition of 0.1 GiB counts 1.25 times.
+    fixture.get_report(3).disk.available_bytes = 5000 << 20;
     assert_eq!(fixture.run_round(&[1]), [83, 106, 111]);
 }
 

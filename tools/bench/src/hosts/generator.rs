@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use splitpass_history::{History, Outcome};
 use splitpass_setup::files::read_cluster;
 
+use super::balancer::{self, BalancerProcess};
 use super::database::copy_users;
 use super::run::{Arguments, Participant};
 use super::{Host, HostRecord, Phase, Role};
@@ -31,19 +32,25 @@ pub(super) fn run(participant: &mut Participant, arguments: &Arguments) -> Resul
     };
     let algorithm = arguments.login.login_service.as_deref();
     participant.end_phase(Phase::Start)?;
+    balancer::undo_moves(participant, arguments, shard)?;
     if run.has_preload && algorithm.is_some() {
         copy_users(participant, shard)?;
     }
     participant.end_phase(Phase::CopyUsers)?;
+    balancer::update_cluster_file(participant, arguments)?;
     if run.has_preload {
         preload_accounts(participant, shard)?;
     }
     participant.end_phase(Phase::Preload)?;
 
+    let balancers = balancer::start_balancers(participant, arguments, shard)?;
     let mut report = match algorithm {
         Some(algorithm) => load_login_service(participant, arguments, shard, algorithm)?,
         None => load_cluster(participant, arguments, shard)?,
     };
+    for lines in balancers.into_iter().map(BalancerProcess::stop) {
+        participant.record.balancer_lines.extend(lines?);
+    }
     report.workload = run.workload;
     let summary = Summary::compute(&report);
     participant.record.report = Some(report);

@@ -4,6 +4,7 @@
 //! same `run` command, which finds the host's role by its name. The hosts exchange only their arrival
 //! at each [`Phase`]. Each writes one [`HostRecord`], which [`crate::table`] reads.
 
+mod balancer;
 mod barrier;
 mod database;
 mod fault;

@@ -14,6 +14,7 @@ use splitpass_protocol::OperatorIndex;
 use splitpass_setup::development::DevelopmentDirectory;
 use splitpass_setup::files::{Access, read_cluster, write_file};
 
+use super::balancer::BalanceArguments;
 use super::barrier::{Barrier, Timeouts, spawn_coordinator};
 use super::login_service::LoginArguments;
 use super::plan::{Plan, find_program, get_cluster_directory, parse_name};
@@ -78,6 +79,8 @@ pub struct Arguments {
     /// How long to wait until the command has started on all hosts.
     #[arg(long, value_name = "SECONDS", default_value_t = 300)]
     join_timeout: u32,
+    #[command(flatten)]
+    pub(super) balance: BalanceArguments,
     #[command(flatten)]
     pub(super) login: LoginArguments,
     #[command(flatten)]

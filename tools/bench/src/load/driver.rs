@@ -31,6 +31,7 @@ use super::workload::{Connections, Transport, Workload};
 use crate::AccountSet;
 
 const AUDIENCE: &str = "splitpass-bench";
+const CLUSTER_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a stuffing attempt waits. It ends before the first retransmission, as a bot's would.
 const STUFFING_TIMEOUT: Duration = Duration::from_millis(200);
 /// The same with time for a new connection.
@@ -57,7 +58,8 @@ pub(super) struct Driver {
 
 /// What all users' clients have in common.
 struct ClientFactory {
-    cluster: Arc<Cluster>,
+    /// Has the `cluster.json` that an application would put into its pages.
+    application_client: Client,
     config: ClientConfig,
     emulator: Arc<NetworkEmulator>,
     balancer: Option<RelayBalancer>,
@@ -103,7 +105,12 @@ impl Driver {
         let timeout = Duration::from_millis(workload.timeout_ms.into());
         let balancer = RelayBalancer::new(&workload.relays, &workload.backup_relays);
         let factory = ClientFactory {
-            cluster: Arc::clone(cluster),
+            application_client: Client::new(
+                Arc::clone(cluster),
+                Arc::clone(&native),
+                ClientConfig::default(),
+            )
+            .with_storage(None),
             config: ClientConfig {
                 timeout,
                 relay: (balancer.as_ref().map(RelayBalancer::build_client_url))
@@ -155,6 +162,18 @@ impl Driver {
             factory,
             native,
             application_key: ExchangeKey::generate(&mut rand::rng()),
+        }
+    }
+
+    /// Returns a task that keeps the `cluster.json` of new clients current.
+    pub(super) fn follow_cluster(&self) -> impl Future<Output = ()> + use<> {
+        let client = self.factory.application_client.clone();
+        async move {
+            loop {
+                tokio::time::sleep(CLUSTER_POLL_INTERVAL).await;
+                // The next poll repeats one that finds no quorum.
+                client.update_cluster().await.ok();
+            }
         }
     }
 
@@ -338,7 +357,8 @@ impl ClientFactory {
     /// Returns a client with no saved state.
     fn create_client(&self, platform: &Arc<dyn Platform>) -> Client {
         let platform = self.wrap_platform(platform);
-        Client::new(Arc::clone(&self.cluster), platform, self.config.clone()).with_storage(None)
+        Client::new(self.application_client.get_cluster(), platform, self.config.clone())
+            .with_storage(None)
     }
 
     /// Adds the choice of relays, the emulated network in front of that, and the meter.

@@ -80,6 +80,7 @@ impl Generator {
             .build()?;
         let schedule = Schedule::new(&workload, shard);
         let driver = Driver::new(&cluster, &workload, max_concurrency);
+        runtime.spawn(driver.follow_cluster());
 
         let change_count = schedule.count_arrivals(Kind::Change);
         let fraction = CHANGE_PERIOD_S / workload.compute_duration().as_secs_f64();
