@@ -8,9 +8,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// A longer time without a sample is a pause, and without a lagging one ends the lag.
 const MAX_GAP: Duration = Duration::from_secs(5);
-/// A sample lags if its queueing delay or its fraction of dropped packets exceeds these.
+/// A sample lags if its queueing delay, its fraction of dropped packets or the average utilization
+/// exceeds these. Without the last, a slow node would keep so much that it sheds now and then.
 const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(25);
 const MAX_DROPPED_FRACTION: f32 = 0.01;
+const MAX_UTILIZATION: f32 = 0.9;
 /// Each sample contributes this share to the averages.
 const AVERAGE_WEIGHT: f32 = 0.3;
 
@@ -78,19 +80,23 @@ impl LoadMonitor {
         let packet_count = sample.served_count + sample.dropped_count;
         let dropped_fraction = sample.dropped_count as f32 / packet_count.max(1) as f32;
         self.lag_times = self.lag_times.filter(|(_, last)| now <= *last + MAX_GAP);
-        if dropped_fraction > MAX_DROPPED_FRACTION || sample.queueing_delay > MAX_QUEUEING_DELAY {
+        let update_average =
+            |average: f32, value: f32| average + AVERAGE_WEIGHT * (value - average);
+        let utilization = update_average(self.history.utilization, sample.utilization);
+        if dropped_fraction > MAX_DROPPED_FRACTION
+            || sample.queueing_delay > MAX_QUEUEING_DELAY
+            || utilization > MAX_UTILIZATION
+        {
             self.lag_times = Some((self.lag_times.map_or(now, |(first, _)| first), now));
             self.health_start = now;
         }
         let count_seconds = |duration: Duration| duration.as_secs() as u32;
-        let update_average =
-            |average: f32, value: f32| average + AVERAGE_WEIGHT * (value - average);
         self.history = LoadHistory {
             lag_s: self.lag_times.map_or(0, |(first, last)| count_seconds(last - first)),
             health_s: count_seconds(now - self.health_start),
             connection_s: count_seconds(now - self.connection_start),
             stability_s: count_seconds(now - self.stability_start),
-            utilization: update_average(self.history.utilization, sample.utilization),
+            utilization,
             dropped_fraction: update_average(self.history.dropped_fraction, dropped_fraction),
         };
     }
@@ -106,7 +112,7 @@ impl LoadMonitor {
 mod tests {
     use super::*;
 
-    /// Adds a sample at each of `seconds`, of which those in `lagging_seconds` shed a tenth.
+    /// Adds a sample at each of `seconds`, and sheds a tenth where `is_lagging`.
     fn record_samples(
         seconds: impl Iterator<Item = u64>,
         is_lagging: impl Fn(u64) -> bool,

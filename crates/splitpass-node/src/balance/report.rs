@@ -1,5 +1,7 @@
 //! What a node tells its operator's balancer.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_protocol::cluster::{EntryVersion, ShardRange};
 use splitpass_protocol::{NodeId, THRESHOLD, Timestamp};
@@ -9,6 +11,9 @@ use crate::Node;
 use crate::ownership::PartitionRange;
 use crate::ownership::partitions::iter_partitions;
 use crate::takeover::succession;
+
+/// A slow node may miss a few heartbeats.
+const MAX_SIBLING_SILENCE: Duration = Duration::from_secs(8);
 
 /// One node's partitions, load and disk.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -25,7 +30,7 @@ pub struct NodeReport {
     pub served_ranges: Vec<PartitionRange>,
     /// The partitions that it has yet to take over from another node, and that node.
     pub awaited_ranges: Vec<ShardRange>,
-    /// The nodes in `awaited_ranges` that did not answer its last heartbeat.
+    /// The nodes in `awaited_ranges` that have not answered its heartbeats for 8 s.
     pub unreachable_nodes: Vec<NodeId>,
     /// Its load.
     pub load: LoadHistory,
@@ -73,7 +78,7 @@ impl Node {
             is_ready: self.can_join_quorum() && !self.is_awaiting_shares(),
             served_ranges: PartitionRange::coalesce(served).into_iter().map(|it| it.0).collect(),
             unreachable_nodes: awaited_nodes
-                .filter(|id| !self.is_reachable(self.operator, *id))
+                .filter(|id| self.measure_silence(self.operator, *id) >= MAX_SIBLING_SILENCE)
                 .collect(),
             awaited_ranges,
             load: self.load_monitor.lock().get_history(self.environment.get_monotonic_time()),

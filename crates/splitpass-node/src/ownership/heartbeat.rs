@@ -124,7 +124,7 @@ impl Node {
     }
 
     /// Returns for how long node `id` of `operator` has answered none of this node's heartbeats.
-    pub(super) fn measure_silence(&self, operator: OperatorIndex, id: NodeId) -> Duration {
+    pub(crate) fn measure_silence(&self, operator: OperatorIndex, id: NodeId) -> Duration {
         let link = self.ownership.links.by_node.lock().get(&(operator, id)).copied();
         let contact_time = link.filter(|it| !it.is_reachable).and_then(|it| it.contact_time);
         contact_time.map_or(Duration::ZERO, |time| self.environment.get_monotonic_time() - time)

@@ -10,6 +10,7 @@
 //! Every other request, and one for another node's partition, gets a task of its own in `routing.rs`.
 
 mod channels;
+mod forwarding;
 mod ingress;
 mod pass;
 mod routing;
@@ -18,6 +19,7 @@ mod write_halves;
 use splitpass_protocol::transport::ReplyPacket;
 
 pub(crate) use self::channels::{Channels, expire_channels};
+pub(crate) use self::forwarding::ForwardedStarts;
 pub use self::ingress::Ingress;
 pub use self::pass::Job;
 pub(crate) use self::write_halves::WriteHalves;

@@ -7,7 +7,7 @@ use splitpass_protocol::message::{PeerStatus, Refusal, Reply, Request, Response}
 use splitpass_protocol::transport::MAX_WRITE_HALF_BYTES;
 
 use crate::login::{self, Round};
-use crate::{Hop, Node, PeerError, PeerRequest, paxos, tickets};
+use crate::{Hop, Node, PeerError, PeerRequest, PeerRequestClass, paxos, tickets};
 
 /// How long a node waits for the owner to answer a forwarded request.
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(10);
@@ -44,6 +44,12 @@ impl Node {
         } else {
             return self.serve_request(request).await;
         };
+        let acquire_permit = || {
+            let now = self.environment.get_monotonic_time();
+            self.forwarded_starts.acquire_permit(target.id, now).ok_or(Refusal::Overloaded)
+        };
+        let is_start = request.get_class() == PeerRequestClass::ForwardedStart;
+        let _permit = is_start.then(acquire_permit).transpose()?;
         let result =
             Box::pin(self.call_node(self.operator, target, &request, FORWARD_TIMEOUT)).await;
         result.map_err(|error| match error {

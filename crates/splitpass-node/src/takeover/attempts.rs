@@ -32,8 +32,6 @@ const MIN_COPIED_AGE: Duration = Duration::from_secs(5);
 /// A copy that brought more rows than this is followed by another, up to [`MAX_COPY_COUNT`].
 const MAX_FINAL_ROW_COUNT: usize = 4096;
 const MAX_COPY_COUNT: usize = 4;
-/// The operator is absent while the predecessor's log is fetched.
-const PREDECESSOR_LOG_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How far this process has copied each missing partition from each peer.
 #[derive(Default)]
@@ -113,7 +111,9 @@ pub(super) async fn fetch_predecessor_log(
         predecessor.fetch_operator_state(node, partition).await.ok()?;
         Some(page)
     };
-    node.environment.run_with_timeout(PREDECESSOR_LOG_TIMEOUT, fetch_log).await?
+    node.environment
+        .run_with_timeout(super::succession::select_timeout(node, partition), fetch_log)
+        .await?
 }
 
 /// Replaces the entries of the accounts that the predecessor's `page` covers, in at most

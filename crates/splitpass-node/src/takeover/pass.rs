@@ -219,10 +219,16 @@ async fn claim_range(node: &Arc<Node>, partitions: PartitionRange) -> Vec<Takeov
     if !partitions.iter_partitions().all(|partition| is_missing(node, &cluster, partition)) {
         return vec![TakeoverError::Superseded];
     }
+    let is_required =
+        |partition, id| succession::get_required_predecessor(node, partition) == Some(id);
     let mut holders: Vec<_> = partitions
         .iter_partitions()
-        .map(|partition| node.get_holder(&cluster, node.operator, partition))
-        .filter(|holder| holder.id != node.id && node.is_reachable(node.operator, holder.id))
+        .map(|partition| (partition, node.get_holder(&cluster, node.operator, partition)))
+        .filter(|(partition, holder)| {
+            holder.id != node.id && node.is_reachable(node.operator, holder.id)
+                || is_required(*partition, holder.id)
+        })
+        .map(|(_, holder)| holder)
         .collect();
     holders.dedup();
     let notify_holders = |request: PeerRequest, timeout| {
@@ -237,7 +243,7 @@ async fn claim_range(node: &Arc<Node>, partitions: PartitionRange) -> Vec<Takeov
     let is_marked = |id| holders.iter().zip(&marks).any(|(it, mark)| it.id == id && mark.is_ok());
     let lacks_mark = |partition| {
         let holder = node.get_holder(&cluster, node.operator, partition).id;
-        succession::get_required_predecessor(node, partition) == Some(holder) && !is_marked(holder)
+        is_required(partition, holder) && !is_marked(holder)
     };
     let preparation = match partitions.iter_partitions().any(lacks_mark) {
         true => Err(TakeoverError::SilentPredecessor),

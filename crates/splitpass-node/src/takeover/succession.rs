@@ -28,6 +28,8 @@ use crate::{NetworkError, Node, NodeParameters, PeerError, StoreOrigin, records}
 
 /// A takeover waits once for a silent predecessor this long, while the operator is absent.
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same if it must not do without the predecessor, whose silence then costs another claim.
+const REQUIRED_PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(8);
 /// The most approvals, and the most tickets, in one response: about 3.5 MB together.
 const MAX_ROW_COUNT: usize = 16_384;
 const ROW_PREFIX: &[u8] = b"recovery/predecessor/";
@@ -124,6 +126,12 @@ pub(super) fn get_required_predecessor(node: &Node, partition: Partition) -> Opt
     (!is_lost && id != node.id && entry.get_node(id).is_some()).then_some(id)
 }
 
+/// Returns how long a step of the takeover of `partition` waits for the predecessor.
+pub(super) fn select_timeout(node: &Node, partition: Partition) -> Duration {
+    get_required_predecessor(node, partition)
+        .map_or(PREDECESSOR_TIMEOUT, |_| REQUIRED_PREDECESSOR_TIMEOUT)
+}
+
 /// Must precede the service of `partition`. It takes effect in memory even if it fails.
 pub(crate) fn remove_predecessor(node: &Node, partition: Partition) -> Result<(), StoreError> {
     node.takeover.predecessors.by_partition.lock().remove(&partition);
@@ -143,10 +151,14 @@ impl Predecessor {
         let request = PeerRequest::Succeed { partition, claim: self.claim.clone() };
         let (id, silent_nodes) = (self.address.id, &node.takeover.predecessors.silent_nodes);
         // One lost heartbeat alone must not drop the approvals.
-        if !node.is_reachable(node.operator, id) && silent_nodes.lock().contains(&id) {
+        let timeout = select_timeout(node, partition);
+        if timeout == PREDECESSOR_TIMEOUT
+            && !node.is_reachable(node.operator, id)
+            && silent_nodes.lock().contains(&id)
+        {
             return Err(NetworkError("it missed the last request and heartbeat".to_owned()).into());
         }
-        let result = call(node, node.operator, &self.address, request, PREDECESSOR_TIMEOUT).await;
+        let result = call(node, node.operator, &self.address, request, timeout).await;
         match result {
             Err(PeerError::Unreachable(_)) => silent_nodes.lock().insert(id),
             _ => silent_nodes.lock().remove(&id),

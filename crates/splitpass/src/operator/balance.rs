@@ -32,7 +32,7 @@ pub struct BalanceArguments {
     /// Only print the nodes' load and the moves that they need
     #[arg(long)]
     dry_run: bool,
-    /// A node is slow once it has shed packets, or queued them for 25 ms, for this long
+    /// A node is slow once it has shed packets, queued them for 25 ms or been 90% busy for this long
     #[arg(long, value_name = "SECONDS", default_value_t = Policy::default().lag_s)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     slow_after: u32,

@@ -232,7 +232,7 @@ fn a_predecessor_that_falls_silent_after_the_claim_frees_no_guess() {
             fixture.publish_moves(&[1]);
             simulation.sleep(20 * SECOND).await;
             simulation.network.clear_interceptor();
-            fixture.wait_until(10 * SECOND, || fixture.is_served_by(1, 2)).await;
+            fixture.wait_until(20 * SECOND, || fixture.is_served_by(1, 2)).await;
             let result = send_guess().await;
             assert!(matches!(result, Err(Refusal::Throttled { .. })), "{:?}", result.err());
         });
