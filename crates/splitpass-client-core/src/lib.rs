@@ -45,6 +45,7 @@ mod recovery;
 mod recovery_code;
 mod refresh;
 mod session;
+mod session_check;
 mod session_login;
 mod shared;
 mod storage;

@@ -114,14 +114,21 @@ pub(super) async fn collect_votes_until<V: Copy + PartialEq>(
     final_refusals: &[Refusal],
     votes: &mut Votes<V>,
 ) -> Option<V> {
-    let mut event = Event::Retry;
+    send_to_due(exchange, request);
+    continue_votes(exchange, request, read_vote, final_refusals, votes).await
+}
+
+/// As [`collect_votes_until`], for a `request` that the caller has sent.
+pub(super) async fn continue_votes<V: Copy + PartialEq>(
+    exchange: &mut Exchange,
+    request: &Request,
+    read_vote: impl Fn(&Response) -> Option<(V, Epochs)>,
+    final_refusals: &[Refusal],
+    votes: &mut Votes<V>,
+) -> Option<V> {
     loop {
-        match event {
-            Event::Retry => {
-                for operator in exchange.list_due().iter() {
-                    exchange.send_request(operator, request);
-                }
-            }
+        match exchange.wait_for_event().await {
+            Event::Retry => send_to_due(exchange, request),
             Event::Reply(OperatorReply { operator, result: Ok(response), .. }) => {
                 votes[operator.to_offset()] = read_vote(&response);
                 if let Some(vote) = find_agreement(votes) {
@@ -139,9 +146,14 @@ pub(super) async fn collect_votes_until<V: Copy + PartialEq>(
             }
             Event::Deadline => break,
         }
-        event = exchange.wait_for_event().await;
     }
     None
+}
+
+fn send_to_due(exchange: &mut Exchange, request: &Request) {
+    for operator in exchange.list_due().iter() {
+        exchange.send_request(operator, request);
+    }
 }
 
 /// Waits until all five `votes` are equal and no operator has fenced another, but at most for `timeout`.
@@ -163,7 +175,7 @@ pub(super) async fn wait_for_unanimity<V: Copy + PartialEq>(
     }
 }
 
-fn find_agreement<V: Copy + PartialEq>(votes: &Votes<V>) -> Option<V> {
+pub(super) fn find_agreement<V: Copy + PartialEq>(votes: &Votes<V>) -> Option<V> {
     let voters = OperatorSet::from_fn(|it| votes[it.to_offset()].is_some());
     iter_subsets(voters, THRESHOLD).find_map(|members| find_common_vote(votes, members))
 }

@@ -51,12 +51,12 @@ pub(super) fn add_jitter(duration: Duration, random: u8) -> Duration {
 }
 
 /// Returns the moving average with `sample`, which is bounded because an operator may delay a reply.
-pub(super) fn add_sample(average: Option<Duration>, sample: Duration) -> Duration {
+pub(crate) fn add_sample(average: Option<Duration>, sample: Duration) -> Duration {
     let sample = sample.min(REQUEST_TIMEOUT / 2);
     average.map_or(sample, |average| (3 * average + sample) / 4)
 }
 
 /// Returns the time after which a reply is late.
-pub(super) fn get_probe_timeout(round_trip: Duration) -> Duration {
+pub(crate) fn get_probe_timeout(round_trip: Duration) -> Duration {
     scale(round_trip, 5, 4) + JITTER_MARGIN
 }

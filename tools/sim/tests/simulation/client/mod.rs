@@ -17,6 +17,7 @@ mod precedence;
 mod recovery_codes;
 mod revocation;
 mod sealing;
+mod session_checks;
 mod shedding;
 mod transport;
 mod verifier;

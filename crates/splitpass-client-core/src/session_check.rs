@@ -1,0 +1,142 @@
+//! Whether a token's password is still current.
+//!
+//! Three equal answers decide that, so a busy client asks only the three operators that were fastest,
+//! and the others if those are late or disagree: see `journal/session-checks-and-changes.md`.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use splitpass_protocol::message::{Refusal, Request, Response};
+use splitpass_protocol::statement::{Certified, SessionClaims};
+use splitpass_protocol::subsets::OperatorSet;
+use splitpass_protocol::{Epochs, NodeId, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
+
+use crate::delivery::timers::{add_sample, get_probe_timeout};
+use crate::exchange::{Event, Exchange};
+use crate::operation::Operation;
+use crate::quorum::{Votes, continue_votes, find_agreement};
+use crate::{Client, ClientError};
+
+/// After this long, one check asks all operators again.
+const QUORUM_LIFETIME: Duration = Duration::from_secs(1);
+
+/// The nodes of one account, by operator.
+type Owners = [NodeId; OPERATOR_COUNT];
+
+/// The fastest quorum of each set of owners that a recent check has asked.
+#[derive(Default)]
+pub(crate) struct QuorumCache(Mutex<Vec<(Owners, Quorum)>>);
+
+#[derive(Clone, Copy)]
+struct Quorum {
+    members: OperatorSet,
+    /// The moving average of the time until their agreement.
+    latency: Duration,
+    /// The first check from this monotonic time on asks all operators.
+    expiry: Duration,
+}
+
+impl Client {
+    /// Asks three operators whether the token's password is still current.
+    ///
+    /// After an acknowledged change, reset or deletion the answer is never `true`.
+    pub async fn check_session(
+        &self,
+        token: &Certified<SessionClaims>,
+    ) -> Result<bool, ClientError> {
+        let operation = Operation::new(self, token.statement.account);
+        operation.borrow_channels();
+        let mut exchange = Exchange::new(operation);
+        let result = decide_check(&mut exchange, &Request::CheckSession(token.clone())).await;
+        let result = result.ok_or_else(|| {
+            match exchange.list_refused(Refusal::InvalidProof).count() >= THRESHOLD {
+                true => ClientError::InvalidCredentials,
+                false => exchange.build_unavailable_error(),
+            }
+        });
+        exchange.linger();
+        result
+    }
+}
+
+async fn decide_check(exchange: &mut Exchange, request: &Request) -> Option<bool> {
+    let (client, start_time) = (exchange.operation.client.clone(), exchange.get_time());
+    let (cache, operators) = (&client.shared.quorum_cache, exchange.operation.get_operators());
+    let owners = OperatorIndex::ALL.map(|it| exchange.operation.get_owner(it).id);
+    let quorum = cache.select_quorum(owners, start_time);
+    let quorum = quorum.filter(|it| (it.members - operators).is_empty());
+    let (mut votes, mut others) = ([None; OPERATOR_COUNT], operators);
+    if let Some(Quorum { members, latency, .. }) = quorum {
+        members.iter().for_each(|operator| exchange.send_request(operator, request));
+        let deadline = start_time + get_probe_timeout(latency);
+        let result = wait_for_members(exchange, deadline, &mut votes).await;
+        cache.record_latency(owners, result.map(|_| exchange.get_time() - start_time));
+        if result.is_some() {
+            return result;
+        }
+        others = operators - members;
+    }
+    others.iter().for_each(|operator| exchange.send_request(operator, request));
+    let result = continue_votes(exchange, request, read_vote, &[], &mut votes).await?;
+    if quorum.is_none() {
+        let has_voted = |it: OperatorIndex| votes[it.to_offset()].is_some_and(|it| it.0 == result);
+        let (members, now) = (OperatorSet::from_fn(has_voted), exchange.get_time());
+        let quorum = Quorum { members, latency: now - start_time, expiry: now + QUORUM_LIFETIME };
+        cache.insert_quorum(owners, quorum, now);
+    }
+    Some(result)
+}
+
+/// Returns `None` at `deadline`, and as soon as the three operators that were asked cannot agree.
+async fn wait_for_members(
+    exchange: &mut Exchange,
+    deadline: Duration,
+    votes: &mut Votes<bool>,
+) -> Option<bool> {
+    for _ in 0..THRESHOLD {
+        let Event::Reply(reply) = exchange.wait_for_event_until(deadline).await? else {
+            return None;
+        };
+        votes[reply.operator.to_offset()] = Some(read_vote(&reply.result.ok()?)?);
+    }
+    find_agreement(votes)
+}
+
+fn read_vote(response: &Response) -> Option<(bool, Epochs)> {
+    match response {
+        Response::CheckSession { is_current, epochs } => Some((*is_current, *epochs)),
+        _ => None,
+    }
+}
+
+impl QuorumCache {
+    /// Returns `None` if the caller must ask all operators. Concurrent checks keep the old quorum.
+    fn select_quorum(&self, owners: Owners, now: Duration) -> Option<Quorum> {
+        let mut quorums = self.0.lock();
+        let (_, quorum) = quorums.iter_mut().find(|it| it.0 == owners)?;
+        if quorum.expiry <= now {
+            quorum.expiry = now + QUORUM_LIFETIME;
+            return None;
+        }
+        Some(*quorum)
+    }
+
+    /// Without a `latency`, the quorum has failed and so expires.
+    fn record_latency(&self, owners: Owners, latency: Option<Duration>) {
+        let mut quorums = self.0.lock();
+        let Some((_, quorum)) = quorums.iter_mut().find(|it| it.0 == owners) else { return };
+        match latency {
+            Some(latency) => quorum.latency = add_sample(Some(quorum.latency), latency),
+            None => quorum.expiry = Duration::ZERO,
+        }
+    }
+
+    fn insert_quorum(&self, owners: Owners, quorum: Quorum, now: Duration) {
+        let mut quorums = self.0.lock();
+        quorums.retain(|it| it.0 != owners && now < it.1.expiry);
+        // More operators have voted only after a conflict of their epochs.
+        if quorum.members.count() == THRESHOLD {
+            quorums.push((owners, quorum));
+        }
+    }
+}
