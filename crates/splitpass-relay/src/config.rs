@@ -27,6 +27,8 @@ pub struct RelayConfig {
     pub operations_per_second: Option<NonZeroU32>,
     /// Open client connections. The descriptor limit may lower it.
     pub max_connections: NonZeroUsize,
+    /// Lowers the memory limit that sizes the tables, which is otherwise that of the control group.
+    pub memory_mib: Option<NonZeroU32>,
     /// The default is one per core.
     pub worker_threads: Option<NonZeroUsize>,
     /// The diagnostic log on standard error.

@@ -6,13 +6,16 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::net::{IpAddr, Shutdown};
+use std::net::{IpAddr, Shutdown, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use socket2::SockRef;
-use splitpass_server::service::{ConnectionPermit, SourcePermit, accept_connection};
+use splitpass_server::ServerError;
+use splitpass_server::service::{
+    ConnectionPermit, SourcePermit, accept_connection, bind_listeners,
+};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{unconstrained, yield_now};
 use tokio::time::{Instant, sleep};
@@ -21,7 +24,7 @@ use crate::connection::{admit_connection, serve_connection};
 use crate::server::Server;
 
 /// Of each worker's listener, and of its own queue. A worker serves these in about 200 ms.
-pub(crate) const LISTEN_BACKLOG: i32 = 512;
+const LISTEN_BACKLOG: i32 = 512;
 /// The handshakes that each pass through the run queue begins. Logins in progress so come first.
 const PASS_HANDSHAKE_COUNT: usize = 4;
 /// A queue that stays nonempty for longer is an overload.
@@ -31,12 +34,29 @@ const MAX_OVERLOAD_LENGTH: usize = 4 * PASS_HANDSHAKE_COUNT;
 /// It listens again at this length.
 const RESUME_LENGTH: usize = PASS_HANDSHAKE_COUNT;
 const LISTEN_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Of a connection's unread input, and of its unsent output. By default the kernel keeps megabytes.
+const SOCKET_QUEUE_BYTES: u32 = 16 << 10;
 
 /// A connection whose handshake has not begun.
 struct Accepted {
     stream: TcpStream,
     address: IpAddr,
     permits: (ConnectionPermit, Option<SourcePermit>),
+}
+
+/// Binds a listener for each of `worker_count` workers.
+pub(crate) fn bind_client_listeners(
+    address: SocketAddr,
+    worker_count: usize,
+) -> Result<Vec<std::net::TcpListener>, ServerError> {
+    let listeners = bind_listeners(address, worker_count, LISTEN_BACKLOG)?;
+    for socket in listeners.iter().map(SockRef::from) {
+        socket.set_recv_buffer_size(SOCKET_QUEUE_BYTES as usize).map_err(ServerError::Runtime)?;
+        // A small send buffer would also bound the bytes in flight, and so slow a large download.
+        #[cfg(target_os = "linux")]
+        socket.set_tcp_notsent_lowat(SOCKET_QUEUE_BYTES).map_err(ServerError::Runtime)?;
+    }
+    Ok(listeners)
 }
 
 /// Serves the connections of `socket` on the calling worker.
@@ -98,7 +118,7 @@ impl Backlog {
         }
     }
 
-    fn add_connection(&mut self, (stream, address): (TcpStream, std::net::SocketAddr)) {
+    fn add_connection(&mut self, (stream, address): (TcpStream, SocketAddr)) {
         let address = address.ip().to_canonical();
         match admit_connection(&self.server, address) {
             Ok(permits) => self.queue.push_back(Accepted { stream, address, permits }),

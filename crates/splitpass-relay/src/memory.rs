@@ -1,5 +1,7 @@
 //! Divides the process's memory limit among everything that clients and nodes can make a relay hold.
 
+use std::num::NonZeroU32;
+
 use splitpass_protocol::OPERATOR_COUNT;
 use splitpass_protocol::message::MAX_REPLY_BYTES;
 use splitpass_server::service::read_memory_limit_bytes;
@@ -26,9 +28,12 @@ pub(crate) struct MemoryLimits {
 }
 
 impl MemoryLimits {
-    /// Divides the limit of the process's control group, or the machine's memory.
-    pub(crate) fn read() -> Self {
-        Self::divide(read_memory_limit_bytes().unwrap_or(u64::MAX))
+    /// Divides the limit of the process's control group, or the machine's memory, or `max_mib` if that is less.
+    pub(crate) fn read(max_mib: Option<NonZeroU32>) -> Self {
+        let max_bytes = max_mib.map(|mib| u64::from(mib.get()) << 20);
+        Self::divide(
+            read_memory_limit_bytes().into_iter().chain(max_bytes).min().unwrap_or(u64::MAX),
+        )
     }
 
     fn divide(limit_bytes: u64) -> Self {

@@ -14,6 +14,7 @@ use splitpass_server::service::Monitored;
 use crate::document::ClusterCopy;
 use crate::limits::SourceLimits;
 use crate::link::{Links, Route};
+use crate::memory::MemoryLimits;
 use crate::metrics::{Label, Metrics};
 use crate::{RelayOptions, warnings};
 
@@ -30,8 +31,15 @@ impl Relay {
     ///
     /// Must be called inside a Tokio runtime, which then probes the nodes and follows `cluster.json`.
     pub fn start(options: RelayOptions) -> Result<Arc<Self>, ServerError> {
+        Self::start_with_limits(options, &MemoryLimits::read(None))
+    }
+
+    pub(crate) fn start_with_limits(
+        options: RelayOptions,
+        limits: &MemoryLimits,
+    ) -> Result<Arc<Self>, ServerError> {
         let metrics = Metrics::default();
-        let links = Links::start(options.relay_key, options.worker_count.max(1), &metrics)?;
+        let links = Links::start(options.relay_key, options.worker_count.max(1), limits, &metrics)?;
         links.follow_cluster(&options.cluster);
         let relay = Arc::new(Self {
             links,

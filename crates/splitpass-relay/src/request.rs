@@ -133,8 +133,8 @@ where
     }
     // Each frame is copied, because it may keep a far larger read buffer alive.
     let read_body = async {
-        let (mut body, mut bytes) =
-            (std::pin::pin!(Limited::new(body, MAX_RELAY_REQUEST_BYTES)), Vec::new());
+        let mut bytes = Vec::with_capacity(body.size_hint().lower() as usize);
+        let mut body = std::pin::pin!(Limited::new(body, MAX_RELAY_REQUEST_BYTES));
         while let Some(frame) = body.frame().await {
             bytes.extend_from_slice(&frame?.into_data().unwrap_or_default());
         }

@@ -14,8 +14,8 @@ use prometheus_client::registry::Registry;
 use splitpass_protocol::transport::RELAY_PATH;
 use splitpass_server::ServerError;
 use splitpass_server::service::{
-    ConnectionLimit, Executors, Monitored, Runtimes, Shutdown, bind_listener, bind_listeners,
-    identify_source, install_diagnostic_log, reserve_client_descriptors, serve_monitoring,
+    ConnectionLimit, Executors, Monitored, Runtimes, Shutdown, bind_listener, identify_source,
+    install_diagnostic_log, reserve_client_descriptors, serve_monitoring,
 };
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
@@ -23,7 +23,7 @@ use tokio::sync::Notify;
 use tokio_rustls::TlsAcceptor;
 
 use crate::connection::load_tls_acceptor;
-use crate::listener::{LISTEN_BACKLOG, serve_clients};
+use crate::listener::{bind_client_listeners, serve_clients};
 use crate::memory::MemoryLimits;
 use crate::metrics::ServerMetrics;
 use crate::request::RateLimited;
@@ -80,19 +80,20 @@ impl Server {
     /// Must be called inside the background runtime.
     fn start(config: &RelayConfig, executors: &Executors) -> Result<Arc<Self>, ServerError> {
         let tls = config.certificate.as_ref().map(load_tls_acceptor).transpose()?;
-        let max_connections =
-            config.max_connections.get().min(MemoryLimits::read().connection_count);
+        let limits = MemoryLimits::read(config.memory_mib);
+        let max_connections = config.max_connections.get().min(limits.connection_count);
         let max_connections =
             reserve_client_descriptors(max_connections).map_err(ServerError::Runtime)?;
         let worker_count = executors.workers.len();
-        let listeners = bind_listeners(config.listen_address, worker_count, LISTEN_BACKLOG)?;
+        let listeners = bind_client_listeners(config.listen_address, worker_count)?;
         let metrics_listener = config.metrics_address.map(bind_listener).transpose()?;
-        let relay = Relay::start(RelayOptions {
+        let options = RelayOptions {
             cluster: config.cluster.clone(),
             relay_key: config.relay_key.clone(),
             operations_per_second: config.operations_per_second,
             worker_count,
-        })?;
+        };
+        let relay = Relay::start_with_limits(options, &limits)?;
         let server = Arc::new(Self {
             relay,
             tls: RwLock::new(tls),

@@ -48,6 +48,9 @@ pub struct RelayArguments {
     /// Open client connections. The descriptor limit may lower it
     #[arg(long, value_name = "N", default_value = "100000")]
     max_connections: NonZeroUsize,
+    /// Size all tables for this much memory [default: the control group's limit, or the machine's memory]
+    #[arg(long, value_name = "N")]
+    memory_mib: Option<NonZeroU32>,
     /// Threads that serve clients [default: one per core]
     #[arg(long, value_name = "N")]
     worker_threads: Option<NonZeroUsize>,
@@ -80,6 +83,7 @@ pub fn serve(arguments: RelayArguments) -> Result<()> {
         operations_per_second: (!arguments.no_rate_limit)
             .then_some(arguments.operations_per_second),
         max_connections: arguments.max_connections,
+        memory_mib: arguments.memory_mib,
         worker_threads: arguments.worker_threads,
         log: LogConfig::default(),
     };

@@ -77,12 +77,12 @@ impl Links {
     pub(crate) fn start(
         relay_key: Option<SealingKey>,
         worker_count: usize,
+        limits: &MemoryLimits,
         metrics: &Metrics,
     ) -> Result<Arc<Self>, ServerError> {
-        let limits = MemoryLimits::read();
         let links = Arc::new(Self {
             table: RwLock::default(),
-            network: Arc::new(Network::bind(&limits)?),
+            network: Arc::new(Network::bind(limits)?),
             relay_key,
             entry_budget: EntryBudget::new(limits.pending_packet_count),
             counters: OperatorIndex::ALL.map(|operator| metrics.get_link_counters(operator)),

@@ -32,6 +32,8 @@ mod recovery;
 mod recovery_codes;
 mod relay;
 mod relay_link;
+#[cfg(target_os = "linux")]
+mod relay_memory;
 mod resharding;
 mod rotation;
 mod runbook;

@@ -226,7 +226,10 @@ pub fn parse_metric(page: &str, series: &str) -> Option<f64> {
 
 /// Returns the highest resident set size that node 1 of operator 1 has had.
 pub fn read_peak_memory_bytes(cluster: &TestCluster) -> usize {
-    let process_id = cluster.with_node(1, 1, |process| Ok(process.get_id()));
+    read_peak_resident_bytes(cluster.with_node(1, 1, |process| Ok(process.get_id())))
+}
+
+pub fn read_peak_resident_bytes(process_id: u32) -> usize {
     let status = std::fs::read_to_string(format!("/proc/{process_id}/status")).unwrap();
     let value = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
     value.trim_end_matches("kB").trim().parse::<usize>().unwrap() << 10

@@ -24,7 +24,7 @@ fn seal_packet(cluster: &TestCluster, operator: u8, request: &Request) -> Reques
     RawChannel::open(&cluster.read_cluster(), operator).seal(request)
 }
 
-fn read_relay_metric(relay: &RelayProcess, name: &str) -> f64 {
+pub fn read_relay_metric(relay: &RelayProcess, name: &str) -> f64 {
     let page = relay.process.fetch_page("/metrics").unwrap();
     parse_metric(&page, &format!("splitpass_relay_{name}")).unwrap()
 }
