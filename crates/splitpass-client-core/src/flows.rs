@@ -5,6 +5,10 @@ use crate::code_backup::Backups;
 use crate::device::Device;
 use crate::exchange::Exchange;
 use crate::operation::Operation;
+#[cfg(target_arch = "wasm32")]
+use crate::quorum::collect_votes;
+#[cfg(not(target_arch = "wasm32"))]
+use crate::quorum_cache::collect_votes;
 use crate::session_login::create_session;
 use crate::write::Authority;
 use crate::{
@@ -12,13 +16,13 @@ use crate::{
     Session, SessionRequest, Username, WriteOptions, WriteReceipt,
 };
 use futures::future::join;
-use splitpass_protocol::AccountId;
 use splitpass_protocol::account::{WriteKind, WriteValue};
 use splitpass_protocol::cluster::Cluster;
 use splitpass_protocol::encoding::encode;
-use splitpass_protocol::message::Request;
-use splitpass_protocol::statement::Certified;
+use splitpass_protocol::message::{Refusal, Request, Response};
+use splitpass_protocol::statement::{Certified, SessionClaims};
 use splitpass_protocol::ticket::{Action, TicketError};
+use splitpass_protocol::{AccountId, THRESHOLD};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -204,6 +208,31 @@ impl Client {
         let result =
             self.write_tombstone(operation, WriteValue::Delete, authority, &mut device).await;
         device.save().await;
+        result
+    }
+
+    /// Asks three operators whether the token's password is still current.
+    ///
+    /// After an acknowledged change, reset or deletion the answer is never `true`.
+    pub async fn check_session(
+        &self,
+        token: &Certified<SessionClaims>,
+    ) -> Result<bool, ClientError> {
+        let operation = Operation::new(self, token.statement.account);
+        operation.borrow_channels();
+        let mut exchange = Exchange::new(operation);
+        let request = Request::CheckSession(token.clone());
+        let result = collect_votes(&mut exchange, &request, |response| match response {
+            Response::CheckSession { is_current, epochs } => Some((*is_current, *epochs)),
+            _ => None,
+        });
+        let result = result.await.ok_or_else(|| {
+            match exchange.list_refused(Refusal::InvalidProof).count() >= THRESHOLD {
+                true => ClientError::InvalidCredentials,
+                false => exchange.build_unavailable_error(),
+            }
+        });
+        exchange.linger();
         result
     }
 }

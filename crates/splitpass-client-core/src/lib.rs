@@ -40,12 +40,13 @@ mod options;
 mod platform;
 mod policy;
 mod quorum;
+#[cfg(not(target_arch = "wasm32"))]
+mod quorum_cache;
 mod raw;
 mod recovery;
 mod recovery_code;
 mod refresh;
 mod session;
-mod session_check;
 mod session_login;
 mod shared;
 mod storage;

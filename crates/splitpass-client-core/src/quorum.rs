@@ -114,21 +114,14 @@ pub(super) async fn collect_votes_until<V: Copy + PartialEq>(
     final_refusals: &[Refusal],
     votes: &mut Votes<V>,
 ) -> Option<V> {
-    send_to_due(exchange, request);
-    continue_votes(exchange, request, read_vote, final_refusals, votes).await
-}
-
-/// As [`collect_votes_until`], for a `request` that the caller has sent.
-pub(super) async fn continue_votes<V: Copy + PartialEq>(
-    exchange: &mut Exchange,
-    request: &Request,
-    read_vote: impl Fn(&Response) -> Option<(V, Epochs)>,
-    final_refusals: &[Refusal],
-    votes: &mut Votes<V>,
-) -> Option<V> {
+    let mut event = Event::Retry;
     loop {
-        match exchange.wait_for_event().await {
-            Event::Retry => send_to_due(exchange, request),
+        match event {
+            Event::Retry => {
+                for operator in exchange.list_due().iter() {
+                    exchange.send_request(operator, request);
+                }
+            }
             Event::Reply(OperatorReply { operator, result: Ok(response), .. }) => {
                 votes[operator.to_offset()] = read_vote(&response);
                 if let Some(vote) = find_agreement(votes) {
@@ -146,14 +139,9 @@ pub(super) async fn continue_votes<V: Copy + PartialEq>(
             }
             Event::Deadline => break,
         }
+        event = exchange.wait_for_event().await;
     }
     None
-}
-
-fn send_to_due(exchange: &mut Exchange, request: &Request) {
-    for operator in exchange.list_due().iter() {
-        exchange.send_request(operator, request);
-    }
 }
 
 /// Waits until all five `votes` are equal and no operator has fenced another, but at most for `timeout`.

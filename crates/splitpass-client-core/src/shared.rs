@@ -13,7 +13,6 @@ use super::Platform;
 use super::attempts::{ProofCache, UndecidedAttempt};
 use super::channel_pool::ChannelPool;
 use super::documents::{ClusterView, Documents};
-use super::session_check::QuorumCache;
 
 /// The shortest time between two requests for one operator's `cluster.json`, whatever it claims.
 const CLUSTER_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
@@ -23,7 +22,8 @@ const MAX_REFRESH_COUNT: usize = 16;
 pub(super) struct Shared {
     pub platform: Arc<dyn Platform>,
     pub channel_pool: ChannelPool,
-    pub quorum_cache: QuorumCache,
+    #[cfg(not(target_arch = "wasm32"))]
+    pub quorum_cache: super::quorum_cache::QuorumCache,
     pub proof_cache: ProofCache,
     /// The attempt that the next login repeats. See [`crate::ClientConfig::is_single_user`].
     pub undecided_attempt: Mutex<Option<UndecidedAttempt>>,
@@ -70,6 +70,7 @@ impl Shared {
         Self {
             platform,
             channel_pool: Default::default(),
+            #[cfg(not(target_arch = "wasm32"))]
             quorum_cache: Default::default(),
             proof_cache: Default::default(),
             undecided_attempt: Mutex::default(),

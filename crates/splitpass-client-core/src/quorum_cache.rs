@@ -1,21 +1,18 @@
-//! Whether a token's password is still current.
+//! Lets a client's frequent session checks ask only the three operators that were fastest, and the others
+//! if those are late or disagree: see `journal/session-checks-and-changes.md`.
 //!
-//! Three equal answers decide that, so a busy client asks only the three operators that were fastest,
-//! and the others if those are late or disagree: see `journal/session-checks-and-changes.md`.
+//! WebAssembly omits it, because every browser would download its 1 KB.
 
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use splitpass_protocol::message::{Refusal, Request, Response};
-use splitpass_protocol::statement::{Certified, SessionClaims};
+use splitpass_protocol::message::{Request, Response};
 use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::{Epochs, NodeId, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 use crate::delivery::timers::{add_sample, get_probe_timeout};
 use crate::exchange::{Event, Exchange};
-use crate::operation::Operation;
-use crate::quorum::{Votes, continue_votes, find_agreement};
-use crate::{Client, ClientError};
+use crate::quorum::{Votes, collect_votes_until, find_agreement};
 
 /// After this long, one check asks all operators again.
 const QUORUM_LIFETIME: Duration = Duration::from_secs(1);
@@ -36,48 +33,28 @@ struct Quorum {
     expiry: Duration,
 }
 
-impl Client {
-    /// Asks three operators whether the token's password is still current.
-    ///
-    /// After an acknowledged change, reset or deletion the answer is never `true`.
-    pub async fn check_session(
-        &self,
-        token: &Certified<SessionClaims>,
-    ) -> Result<bool, ClientError> {
-        let operation = Operation::new(self, token.statement.account);
-        operation.borrow_channels();
-        let mut exchange = Exchange::new(operation);
-        let result = decide_check(&mut exchange, &Request::CheckSession(token.clone())).await;
-        let result = result.ok_or_else(|| {
-            match exchange.list_refused(Refusal::InvalidProof).count() >= THRESHOLD {
-                true => ClientError::InvalidCredentials,
-                false => exchange.build_unavailable_error(),
-            }
-        });
-        exchange.linger();
-        result
-    }
-}
-
-async fn decide_check(exchange: &mut Exchange, request: &Request) -> Option<bool> {
+/// As [`crate::quorum::collect_votes`], for a `request` that changes nothing.
+pub(crate) async fn collect_votes(
+    exchange: &mut Exchange,
+    request: &Request,
+    read_vote: impl Fn(&Response) -> Option<(bool, Epochs)>,
+) -> Option<bool> {
     let (client, start_time) = (exchange.operation.client.clone(), exchange.get_time());
     let (cache, operators) = (&client.shared.quorum_cache, exchange.operation.get_operators());
     let owners = OperatorIndex::ALL.map(|it| exchange.operation.get_owner(it).id);
     let quorum = cache.select_quorum(owners, start_time);
     let quorum = quorum.filter(|it| (it.members - operators).is_empty());
-    let (mut votes, mut others) = ([None; OPERATOR_COUNT], operators);
+    let mut votes = [None; OPERATOR_COUNT];
     if let Some(Quorum { members, latency, .. }) = quorum {
         members.iter().for_each(|operator| exchange.send_request(operator, request));
         let deadline = start_time + get_probe_timeout(latency);
-        let result = wait_for_members(exchange, deadline, &mut votes).await;
+        let result = wait_for_members(exchange, deadline, &read_vote, &mut votes).await;
         cache.record_latency(owners, result.map(|_| exchange.get_time() - start_time));
         if result.is_some() {
             return result;
         }
-        others = operators - members;
     }
-    others.iter().for_each(|operator| exchange.send_request(operator, request));
-    let result = continue_votes(exchange, request, read_vote, &[], &mut votes).await?;
+    let result = collect_votes_until(exchange, request, read_vote, &[], &mut votes).await?;
     if quorum.is_none() {
         let has_voted = |it: OperatorIndex| votes[it.to_offset()].is_some_and(|it| it.0 == result);
         let (members, now) = (OperatorSet::from_fn(has_voted), exchange.get_time());
@@ -91,6 +68,7 @@ async fn decide_check(exchange: &mut Exchange, request: &Request) -> Option<bool
 async fn wait_for_members(
     exchange: &mut Exchange,
     deadline: Duration,
+    read_vote: impl Fn(&Response) -> Option<(bool, Epochs)>,
     votes: &mut Votes<bool>,
 ) -> Option<bool> {
     for _ in 0..THRESHOLD {
@@ -100,13 +78,6 @@ async fn wait_for_members(
         votes[reply.operator.to_offset()] = Some(read_vote(&reply.result.ok()?)?);
     }
     find_agreement(votes)
-}
-
-fn read_vote(response: &Response) -> Option<(bool, Epochs)> {
-    match response {
-        Response::CheckSession { is_current, epochs } => Some((*is_current, *epochs)),
-        _ => None,
-    }
 }
 
 impl QuorumCache {
