@@ -5,7 +5,8 @@ use sha2::{Digest as _, Sha512};
 use zeroize::Zeroizing;
 
 use crate::Digest;
-use crate::backend::Hash;
+use crate::backend::{Hash, Messages};
+use crate::wire::get_array;
 
 /// Returns the first 32 bytes of `SHA-512(domain || 0x00 || parts...)`.
 ///
@@ -18,6 +19,12 @@ pub fn compute_digest(domain: &str, parts: &[&[u8]]) -> Digest {
     let mut digest = [0; 32];
     digest.copy_from_slice(&hasher.finalize()[..32]);
     Digest(digest)
+}
+
+/// Equals [`compute_digest`] for each input, which begins with its domain and a zero, but is faster.
+pub fn compute_digests(inputs: &[Vec<u8>]) -> Vec<Digest> {
+    let messages = Messages::build(inputs, |input, add_message| add_message(&[input]));
+    messages.compute_hashes().iter().map(|hash| Digest(*get_array(hash, 0))).collect()
 }
 
 pub(crate) fn create_hmac(key: &[u8]) -> Hmac<Sha512> {

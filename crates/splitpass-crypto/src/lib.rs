@@ -48,7 +48,7 @@ pub use dealer::{Dealer, NewCredential, unwrap_device_key, wrap_device_key};
 pub use error::CryptoError;
 pub use exchange::{ExchangeKey, validate_element};
 pub use fake::FakeCredential;
-pub use hash::compute_digest;
+pub use hash::{compute_digest, compute_digests};
 pub use inherited_key::InheritedKey;
 pub use operator::{InvalidOperatorIndex, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 pub use oprf::{MAX_OPRF_INPUT_LENGTH, OprfOutput};

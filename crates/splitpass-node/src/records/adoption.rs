@@ -69,7 +69,7 @@ fn adopt_chunk(
     };
     let mut relevant = Vec::new();
     let is_new_range = is_range_empty(node, records.iter().map(|record| &record.account));
-    let versions: Vec<_> = records.iter().map(Record::compute_version).collect();
+    let versions = Record::compute_versions(records);
     let is_attested = !attested_digests.is_empty() && {
         let chunk = records.iter().zip(&versions);
         let chunk = chunk.map(|(record, version)| AttestedRecord::new(record, version.digest));
@@ -159,8 +159,8 @@ pub(crate) fn prepare_records<'a>(
         (&record.account, record.state.live.as_ref().map(|live| &live.credential))
     });
     let shares = reencrypt_shares(cluster, &node.get_keys(), &credentials.collect::<Vec<_>>());
-    let prepared = records.iter().zip(shares).map(|(&(record, digest), share)| {
-        let (row, login) = RecordRow::split_record(node, record, digest, share);
+    let prepared = records.iter().zip(shares).map(|(&(record, digest), opened)| {
+        let (row, login) = RecordRow::split_record(node, record, digest, opened);
         PreparedRecord { record, row, login }
     });
     prepared.collect()

@@ -53,6 +53,13 @@ pub(crate) enum LocalShare {
     PossiblyInvalid,
 }
 
+/// What [`reencrypt_shares`] computes of one credential.
+#[derive(Clone)]
+pub(crate) struct OpenedCredential {
+    pub(crate) share: LocalShare,
+    pub(crate) credential_digest: Digest,
+}
+
 /// A share under its operator's storage key.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct EncryptedShare {
@@ -148,12 +155,12 @@ impl LocalShare {
 
 /// Opens each credential's share for the operator of `keys` and encrypts it under the storage key.
 ///
-/// The result is [`LocalShare::Missing`] for an absent credential.
+/// An absent credential gets [`LocalShare::Missing`] and a digest of zeros.
 pub(crate) fn reencrypt_shares(
     cluster: &Cluster,
     keys: &OperatorKeys,
     credentials: &[(&AccountId, Option<&Credential>)],
-) -> Vec<LocalShare> {
+) -> Vec<OpenedCredential> {
     let (operator, offset) = (keys.get_operator(), keys.get_operator().to_offset());
     let mut batches = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
     for (index, (account, credential)) in credentials.iter().enumerate() {
@@ -166,12 +173,15 @@ pub(crate) fn reencrypt_shares(
         ));
         outputs.push((index, digest));
     }
-    let mut local_shares = vec![LocalShare::Missing; credentials.len()];
+    let absent =
+        OpenedCredential { share: LocalShare::Missing, credential_digest: Digest([0; 32]) };
+    let mut opened = vec![absent; credentials.len()];
     for (key_epoch, (jobs, outputs)) in batches {
         let key = keys.get_sealing_key(key_epoch);
         let mut shares = key.into_iter().flat_map(|key| key.open_shares(&jobs));
         for ((context, sealed_share), (index, digest)) in jobs.iter().zip(outputs) {
-            local_shares[index] = match shares.next() {
+            opened[index].credential_digest = digest;
+            opened[index].share = match shares.next() {
                 Some(Ok(share)) => {
                     // The context and the sealed share determine the plaintext, so equal nonces have
                     // equal inputs.
@@ -187,7 +197,7 @@ pub(crate) fn reencrypt_shares(
             };
         }
     }
-    local_shares
+    opened
 }
 
 /// Binds an encrypted share to its row, so that a copy in another row does not decrypt.

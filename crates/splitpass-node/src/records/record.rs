@@ -106,12 +106,17 @@ impl Record {
 
     /// Returns the record's position in the adoption order.
     pub fn compute_version(&self) -> RecordVersion {
-        RecordVersion::new(
-            self.state.version,
-            self.state.compute_digest(),
-            self.write_certificate.as_ref(),
-            self.abort_certificate.as_ref(),
-        )
+        Self::compute_versions(std::slice::from_ref(self))[0]
+    }
+
+    /// As [`Self::compute_version`] for each of `records`, but faster.
+    pub(crate) fn compute_versions(records: &[Self]) -> Vec<RecordVersion> {
+        let digests = AccountState::compute_digests(records.iter().map(|record| &record.state));
+        let build_version = |(record, digest): (&Self, _)| {
+            let Self { state, write_certificate: write, abort_certificate: abort, .. } = record;
+            RecordVersion::new(state.version, digest, write.as_ref(), abort.as_ref())
+        };
+        records.iter().zip(digests).map(build_version).collect()
     }
 
     /// Returns the next vote for `value` at `time`, or for an abort, and the resulting state.

@@ -121,7 +121,7 @@ pub(crate) fn reopen_share(node: &Node, account: &AccountId) -> Result<bool, Sto
         read_record(node, account)?.state
     };
     let credential = state.live.as_ref().map(|live| &live.credential);
-    let share = reencrypt_shares(&cluster, &keys, &[(account, credential)]).remove(0);
+    let share = reencrypt_shares(&cluster, &keys, &[(account, credential)]).remove(0).share;
     let id = StateId { account: *account, digest: state.compute_digest() };
     Ok(store_shares(node, &[(id, share)], |_, _, share| share.clone())? > 0)
 }

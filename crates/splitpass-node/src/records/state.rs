@@ -1,9 +1,9 @@
 //! The state of an account, and the transition that a write applies to it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use splitpass_crypto::Digest;
+use splitpass_crypto::{Digest, compute_digests};
 use splitpass_protocol::account::{Credential, LiveAccount, WriteIntent, WriteKind, WriteValue};
-use splitpass_protocol::encoding::hash_with_domain;
+use splitpass_protocol::encoding::{encode_with_domain, hash_with_domain};
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::{AccountId, Subject, Timestamp};
 
@@ -45,13 +45,22 @@ impl From<&WriteIntent> for RecentWrite {
 impl AccountState {
     /// Returns the digest that votes bind.
     pub fn compute_digest(&self) -> Digest {
-        let Self { version, predecessor, recent_writes, live, history } = self;
-        match history {
-            Some(_) => hash_with_domain("splitpass/2/state", self),
-            None => {
-                hash_with_domain("splitpass/1/state", &(version, predecessor, recent_writes, live))
+        Self::compute_digests([self])[0]
+    }
+
+    /// As [`Self::compute_digest`] for each of `states`, in SIMD lanes.
+    pub(crate) fn compute_digests<'a>(states: impl IntoIterator<Item = &'a Self>) -> Vec<Digest> {
+        let encode_state = |state: &Self| {
+            let Self { version, predecessor, recent_writes, live, history } = state;
+            match history {
+                Some(_) => encode_with_domain("splitpass/2/state", state),
+                None => encode_with_domain(
+                    "splitpass/1/state",
+                    &(version, predecessor, recent_writes, live),
+                ),
             }
-        }
+        };
+        compute_digests(&Vec::from_iter(states.into_iter().map(encode_state)))
     }
 
     /// Returns whether a recent write after `version` set or deleted the recovery key, even to the same

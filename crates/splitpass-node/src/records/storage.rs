@@ -17,7 +17,7 @@ use super::attestation::AttestedRecord;
 use super::bucket_tree::BucketTree;
 use super::feed::FeedCursor;
 use super::lineage::{Lineage, write_lineage};
-use super::login_record::LocalShare;
+use super::login_record::{LocalShare, OpenedCredential};
 use super::share_copies::ShareCopies;
 use super::summary::{Bucket, BucketRange, ShareStatus, Summary, get_bucket};
 use super::{
@@ -124,7 +124,7 @@ impl RecordRow {
         node: &Node,
         record: &Record,
         digest: Digest,
-        share: LocalShare,
+        OpenedCredential { share, credential_digest }: OpenedCredential,
     ) -> (Self, LoginRecord) {
         let Record { state, write_certificate, abort_certificate, .. } = record.clone();
         let AccountState { version, predecessor, recent_writes, live, history } = state;
@@ -135,7 +135,7 @@ impl RecordRow {
             subject: live.subject,
             generation: live.generation,
             recovery_key: live.recovery_key,
-            credential_digest: live.credential.header.compute_digest(),
+            credential_digest,
             header: live.credential.header,
             encrypted_share: share.into_ciphertext(),
         });

@@ -361,13 +361,18 @@ impl Database {
             let _writer = self.writer_lock.lock();
             self.check_file()?;
             let environment = self.get_environment()?;
-            self.get_trees()?.create_checker(table).check_changes(changes)?;
+            // Deletions can merge further leaves than those that were checked.
+            let are_paths_intact =
+                self.get_trees()?.create_checker(table).check_changes(changes)?
+                    && changes.iter().all(|(_, value)| value.is_some());
             let rows = environment.tables[table as usize];
             let mut transaction = self.begin_transaction(&environment)?;
             let mut row_count = 0;
             for (key, value) in self.order_for_packing(changes) {
                 // A corrupt key could make LMDB duplicate the row, or miss its deletion.
-                environment.view_table(&transaction, table).get(key)?;
+                if !are_paths_intact {
+                    environment.view_table(&transaction, table).get(key)?;
+                }
                 row_count += u64::from(match value {
                     Some(value) => put_row(rows, &mut transaction, key, value).map(|()| true)?,
                     None => rows.delete(&mut transaction, key)?,

@@ -3,6 +3,7 @@
 //! LMDB trusts its pages. A corrupt one can make it skip rows, or read outside the file and end the
 //! process.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::sync::Arc;
@@ -155,9 +156,19 @@ impl PathChecker<'_> {
 
     /// Checks the leaves that LMDB may read or merge when it applies `changes`. None may have a lost
     /// row, whose correction the digest of the leaf's copy could not refute.
-    pub(super) fn check_changes(&mut self, changes: &[Change]) -> Result<()> {
-        let table = self.table;
+    ///
+    /// Returns whether all their rows are valid and in order, so that no search among them goes astray.
+    pub(super) fn check_changes(&mut self, changes: &[Change]) -> Result<bool> {
+        let (table, are_rows_valid) = (self.table, Cell::new(true));
         let refuse_lost_row = |pages: &PageFile, leaf: &[Node]| {
+            let is_intact = leaf.is_sorted_by(|left, right| left.key < right.key)
+                && leaf.iter().all(|node| {
+                    node.get_overflow_page().is_none()
+                        && pages
+                            .read_value(node)
+                            .is_ok_and(|it| verify_value(node.key, &it).is_some())
+                });
+            are_rows_valid.set(are_rows_valid.get() && is_intact);
             let Some(index) = leaf.iter().position(|node| node.is_lost) else { return Ok(()) };
             let is_valid = |node: &&Node| {
                 pages.read_value(node).is_ok_and(|stored| verify_value(node.key, &stored).is_some())
@@ -182,7 +193,7 @@ impl PathChecker<'_> {
                 self.check_next_leaf(&leaf, refuse_lost_row)?;
             }
         }
-        Ok(())
+        Ok(are_rows_valid.get())
     }
 
     /// Checks the leaf with the row after `key`, if that follows `leaf`, which it then replaces.

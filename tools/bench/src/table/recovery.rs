@@ -75,6 +75,8 @@ fn format_rebuilds(records: &RunRecords) -> String {
         let get_rate =
             |prefix| record.machine.compute_rate(&period_ms, |it| it.starts_with(prefix));
         let other_cores = get_rate("cpu.busy") + get_rate("cpu.interrupts") - get_rate("own.cpu");
+        // A tunnel's traffic passes several interfaces.
+        let interfaces = record.machine.iter_names().filter(|it| it.starts_with("network.bytes."));
         let numbers = [
             duration_s,
             account_count,
@@ -82,7 +84,7 @@ fn format_rebuilds(records: &RunRecords) -> String {
             get_rate("own.cpu"),
             other_cores.max(0.0),
             get_rate("cpu.steal"),
-            get_rate("network.bytes.") / 1e6,
+            interfaces.map(get_rate).fold(0.0, f64::max) / 1e6,
             get_rate("disk.written_bytes") / 1e6,
         ];
         let cells = [record.host.name.clone(), format!("{served_count} of {assigned_count}")];
