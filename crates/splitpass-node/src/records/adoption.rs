@@ -63,9 +63,9 @@ fn adopt_chunk(
         return Err(Refusal::InvalidRequest("records must ascend by account".to_owned()));
     }
     let cluster = node.get_cluster();
-    let mut checks = match source {
-        Source::Live => SignatureChecks::new(node, &cluster, KeyPolicy::Historical),
-        Source::Bulk => SignatureChecks::without_cache(&cluster, KeyPolicy::Historical),
+    let mut checks = match source == Source::Live && records.len() < CHUNK_SIZE {
+        true => SignatureChecks::new(node, &cluster, KeyPolicy::Historical),
+        false => SignatureChecks::without_cache(&cluster, KeyPolicy::Historical),
     };
     let mut relevant = Vec::new();
     let is_new_range = is_range_empty(node, records.iter().map(|record| &record.account));
@@ -108,7 +108,8 @@ pub(crate) async fn adopt_in_chunks(
 ) -> Result<usize, Refusal> {
     let mut adopted_count = 0;
     for chunk in records.chunks(CHUNK_SIZE) {
-        if source == Source::Bulk {
+        // A follower after an outage would otherwise fill the store's memory, and fail logins.
+        if source == Source::Bulk || records.len() > CHUNK_SIZE {
             node.store.wait_for_capacity().await;
         }
         adopted_count += adopt_chunk(node, chunk, source, attested_digests)?;

@@ -6,14 +6,14 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{RemoteHandle, join_all};
+use futures::future::{RemoteHandle, join_all, try_join_all};
 use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::{Table, WriteBatch};
 use splitpass_protocol::{NodeId, OperatorIndex, Partition};
 
 use super::compare::{Coverage, Peer, SHORT_TIMEOUT, build_invalid_response};
-use super::{PeerRequest, PeerResponse};
+use super::{MAX_RECORDS_PER_MESSAGE, PeerRequest, PeerResponse};
 use crate::ownership::partitions::{DataState, iter_partitions};
 use crate::records::summary::contains_account;
 use crate::records::{BucketRange, FeedCursor, MAX_VERSIONS_PER_MESSAGE, Source, Summary};
@@ -144,7 +144,9 @@ async fn poll_feed(peer: &Peer, ranges: &[BucketRange]) -> Result<Option<Summary
         if !page.entries.is_empty() {
             let lock = node.repair.fetch_lock.lock();
             let _guard = node.environment.run_with_timeout(FETCH_LOCK_TIMEOUT, lock).await;
-            peer.fetch_listed_records(&page.entries, Source::Live).await?;
+            // A page has up to four parts, which share their round trips and the cores.
+            let parts = page.entries.chunks(MAX_RECORDS_PER_MESSAGE);
+            try_join_all(parts.map(|part| peer.fetch_listed_records(part, Source::Live))).await?;
         }
         // The log is ordered, so the cursor is never durable before the records that it passes.
         if page.cursor.sequence > 0 && cursor != Some(page.cursor) {

@@ -1,10 +1,11 @@
-//! Rebuilds of partitions that are large enough to be downloaded from all sources at once.
+//! Large copies across a wide-area network: downloads from all sources at once, and long feeds.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::FutureExt;
+use futures::future::join_all;
 use splitpass_node::records::Attestation;
 use splitpass_node::repair::PeerResponse;
 use splitpass_protocol::encoding::{decode, encode, hash_with_domain};
@@ -176,4 +177,27 @@ fn attested_offer_needs_three_distinct_signers_and_covers_only_its_records() {
     assert_eq!(offer(&records[1..], [1, 2, 3]), (false, 0));
     assert_eq!(offer(&records[..39], [1, 2, 3]), (false, 32));
     assert_eq!(offer(&records, [1, 2, 3]), (true, 40));
+}
+
+#[test]
+fn backlogged_operator_fetches_missed_writes_at_5000_a_second() {
+    let (fixture, records) = start_preloaded_cluster(16_384);
+    fixture.advance_time(5 * SECOND);
+    fixture.partition(&[get_name(5)]);
+    let delete_account = |it| fixture.certify(it, Some(&WriteValue::Delete([0; 16])), [1, 2, 3]);
+    let announce = |tombstone: Record| {
+        let request = PeerRequest::Repair(repair::PeerRequest::Announce(Box::new(tombstone)));
+        let (node, request) = (fixture.get_node(get_name(1)), encode(&request));
+        async move { node.handle_peer_request(get_name(2).operator, &request).await }
+    };
+    fixture.block_on(join_all(records.iter().map(delete_account).map(announce)));
+    fixture.advance_time(10 * SECOND);
+
+    fixture.get_node(get_name(5)).set_backlogged(true);
+    fixture.network.heal();
+    let is_current =
+        || get_statistics(&fixture, 5).version_sum == get_statistics(&fixture, 1).version_sum;
+    assert!(!is_current());
+    // A request that the partition has dropped first times out, which takes up to 3 s.
+    assert!(fixture.block_on(fixture.wait_until(3 * SECOND + 16_384 * SECOND / 5000, is_current)));
 }
