@@ -32,8 +32,6 @@ use crate::{AccountSet, Shard};
 const RESERVED_DESCRIPTOR_COUNT: u64 = 64;
 /// Keeps the connections to one node within the default range of ephemeral ports.
 const MAX_DESCRIPTOR_COUNT: u64 = 100_000;
-/// An account of the [`ChangePool`] is changed about this often.
-const CHANGE_PERIOD_S: f64 = 20.0;
 /// Registrations in progress per thread.
 const REGISTRATION_CONCURRENCY: usize = 4;
 /// The task polls after which a busy thread reads its sockets. A client's poll can take 0.5 ms.
@@ -83,7 +81,8 @@ impl Generator {
         runtime.spawn(driver.follow_cluster());
 
         let change_count = schedule.count_arrivals(Kind::Change);
-        let fraction = CHANGE_PERIOD_S / workload.compute_duration().as_secs_f64();
+        let fraction =
+            f64::from(workload.change_period_s) / workload.compute_duration().as_secs_f64();
         let indices = 0..((change_count as f64 * fraction) as u64 + 2).min(change_count);
         let (client, accounts) = (driver.get_setup_client(), AccountSet::generate());
         let concurrency = max_concurrency.min(REGISTRATION_CONCURRENCY * thread_count);
@@ -94,7 +93,7 @@ impl Generator {
             concurrency,
             |_| (),
         ))?;
-        let mut pool = ChangePool::default();
+        let mut pool = ChangePool::new(workload.change_login_delay_s);
         for (index, id) in std::iter::zip(indices, shard.split_range(CHANGING_IDS)) {
             pool.add_idle(User::new(id, &accounts, index).with_device_key());
         }

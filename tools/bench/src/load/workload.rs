@@ -41,6 +41,10 @@ pub struct Workload {
     pub steps: Vec<Step>,
     /// Password changes per second.
     pub change_rate: f64,
+    /// How often one account is changed. The run registers this many seconds' worth of accounts.
+    pub change_period_s: u32,
+    /// The time from a change to the login with its password.
+    pub change_login_delay_s: u32,
     /// Checks per second of whether an earlier login's session is current.
     pub session_check_rate: f64,
     /// Refreshes per second. Only `oidc` sends them.
@@ -179,6 +183,8 @@ impl Default for Workload {
             hold_ms: 0,
             steps: Vec::new(),
             change_rate: 0.0,
+            change_period_s: 20,
+            change_login_delay_s: 0,
             session_check_rate: 0.0,
             refresh_rate: 0.0,
             userinfo_rate: 0.0,
