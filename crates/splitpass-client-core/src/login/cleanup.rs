@@ -190,6 +190,14 @@ impl Login {
                 self.finish_late_evaluations();
             }
             let mut holders = self.state.list_operators(|it| it.may_hold_capacity);
+            if awaits_claims && !self.state.is_opened {
+                // These reservations complete the evaluation that a slow operator may still send.
+                let (reserved, is_quorum_likely) = self.state.list_claimable();
+                if is_quorum_likely {
+                    self.send_claim(reserved);
+                }
+                holders = holders - reserved;
+            }
             if confirm.is_none() {
                 holders = holders - self.state.list_evaluated();
             }

@@ -34,7 +34,8 @@ use splitpass_protocol::transport::PriorityToken;
 use splitpass_protocol::{AttemptId, OPERATOR_COUNT, OperatorIndex, THRESHOLD, Timestamp};
 
 use self::decision::{
-    Action, KeyChange, Retry, Verdict, find_awaited_operator, get_connection_time, select_action,
+    Action, KeyChange, Retry, SLOW_REPLY_DELAY, Verdict, find_awaited_operator,
+    get_connection_time, select_action,
 };
 use self::handshake::ElementOrigin;
 pub(super) use self::handshake::Handshake;
@@ -251,17 +252,7 @@ impl Login {
                 return Err(self.build_error(Verdict::Unavailable));
             }
             match select_action(&self.state, self.exchange.get_time()) {
-                Action::Claim(operators) => {
-                    // Only one group has three members.
-                    let mut reservation_tag = None;
-                    for operator in operators.iter() {
-                        let state = self.state.get_operator_mut(operator);
-                        state.set_stage(Stage::Claimed);
-                        state.may_have_evaluated = true;
-                        reservation_tag = state.offer.as_ref().map(|offer| offer.group.0);
-                    }
-                    self.send_start(operators, reservation_tag);
-                }
+                Action::Claim(operators) => self.send_claim(operators),
                 Action::ProcessEvaluations if self.needs_own_element() => {
                     return Err(self.build_error(Verdict::Unavailable));
                 }
@@ -328,6 +319,8 @@ impl Login {
             let state = self.state.get_operator_mut(operator);
             let delivery = &deliveries[operator.to_offset()];
             state.reachability = delivery.get_reachability(now, conditions);
+            state.is_slow |= delivery.silence.is_shed.contains(&true)
+                || state.silent_since.is_some_and(|time| now >= time + SLOW_REPLY_DELAY);
             state.silent_since = delivery.pending.map(|it| it.silent_since);
             state.last_carrier_time = delivery.silence.last_carrier_time;
             state.silence_timeout = delivery.get_silence_timeout(conditions);
@@ -402,6 +395,13 @@ impl Login {
         if matches!(self.purpose, Purpose::Session { .. }) {
             self.expiry = self.select_token_expiry();
         }
+        // The other operators' evaluations may depend on an unanswered claim, which a node prefers.
+        if !retry.needs_sync && !self.state.is_opened {
+            let others =
+                operators - self.state.list_offers(|it| matches!(it.stage, Stage::Claimed));
+            self.send_claim(operators - others);
+            operators = others;
+        }
         for operator in operators.iter() {
             let offer = &mut self.state.get_operator_mut(operator).offer;
             offer.take_if(|offer| matches!(offer.stage, Stage::Claimed | Stage::Finished));
@@ -415,6 +415,18 @@ impl Login {
             Verdict::Throttled { retry_after_s } => ClientError::Throttled { retry_after_s },
             Verdict::Unavailable => self.exchange.build_unavailable_error(),
         }
+    }
+
+    fn send_claim(&mut self, operators: OperatorSet) {
+        // Only one group has three members.
+        let mut reservation_tag = None;
+        for operator in operators.iter() {
+            let state = self.state.get_operator_mut(operator);
+            state.set_stage(Stage::Claimed);
+            state.may_have_evaluated = true;
+            reservation_tag = state.offer.as_ref().map(|offer| offer.group.0);
+        }
+        self.send_start(operators, reservation_tag);
     }
 
     fn send_start(&mut self, operators: OperatorSet, reservation_tag: Option<Digest>) {

@@ -83,6 +83,8 @@ pub(super) struct OperatorState {
     pub profile: Option<(Digest, u8)>,
     /// Whether the operator has sent an element that no share produces.
     pub has_sent_invalid_element: bool,
+    /// Whether the operator has shed a request of the login, or has left one unanswered for long.
+    pub is_slow: bool,
     /// Whether the operator has throttled the login or been busy.
     pub has_lacked_capacity: bool,
     /// The latest answer under the current context.
@@ -193,6 +195,20 @@ impl State {
 
     pub fn list_candidates(&self, operators: OperatorSet) -> Vec<&Candidate> {
         operators.iter().filter_map(|it| Some(self.get_operator(it).get_evaluation()?.1)).collect()
+    }
+
+    /// Returns the reservations in the group that has three members, and whether three of those have
+    /// evaluated or are not slow.
+    pub fn list_claimable(&self) -> (OperatorSet, bool) {
+        let members = self.list_offers(|offer| {
+            self.list_offers(|other| other.group == offer.group).count() >= THRESHOLD
+        });
+        let reserved = self.list_offers(|offer| matches!(offer.stage, Stage::Reserved));
+        let doubtful = self.list_operators(|it| it.is_slow) - self.list_evaluated();
+        (
+            reserved - (reserved - members),
+            self.is_opened || (members - doubtful).count() >= THRESHOLD,
+        )
     }
 
     /// Returns three or more operators whose evaluations combine, their group and their profile.

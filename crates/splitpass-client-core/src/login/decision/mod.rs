@@ -22,6 +22,8 @@ use crate::delivery::timers::{REQUEST_TIMEOUT, scale};
 const FULL_LIMIT_DELAY: Duration = scale(REQUEST_TIMEOUT, 3, 1);
 /// The silence after which a login stops counting on an operator to admit its key. It covers a retry.
 const NEXT_KEY_DELAY: Duration = scale(REQUEST_TIMEOUT, 8, 5);
+/// The silence after which an operator is slow. It exceeds a node's wait for capacity.
+pub(super) const SLOW_REPLY_DELAY: Duration = scale(REQUEST_TIMEOUT, 3, 4);
 /// It also stands for [`Reply::Busy`], which names no delay.
 const MIN_RETRY_AFTER_S: u32 = 1;
 
@@ -77,10 +79,11 @@ pub(super) fn select_action(state: &State, now: Duration) -> Action {
         return Action::Fail(select_timeout_verdict(state, now));
     }
     // An evaluation cannot be taken back, so it is claimed only if three answers will combine.
-    let claimable = state.list_offers(|offer| {
-        matches!(offer.stage, Stage::Reserved)
-            && state.list_offers(|other| other.group == offer.group).count() >= THRESHOLD
-    });
+    let (mut claimable, is_quorum_likely) = state.list_claimable();
+    // If a slow operator lost its claim, the others would keep their entries. So it evaluates first.
+    if !is_quorum_likely {
+        claimable = claimable - state.list_operators(|it| !it.is_slow);
+    }
     // A claim's entry outlasts a client that exits with its result, so three finishes get time first.
     let may_succeed = state.phase == Phase::Waiting
         && state.list_offers(|offer| matches!(offer.stage, Stage::Finished)).count() >= THRESHOLD;

@@ -152,6 +152,20 @@ fn reservations_are_claimed_in_a_group_of_three_and_otherwise_released() {
 }
 
 #[test]
+fn slow_operator_that_a_quorum_needs_gets_its_claim_first() {
+    const RESERVES: Script = Reserves(0);
+    for (scripts, expected_numbers) in [
+        ([RESERVES, RESERVES, RESERVES, Silent, Silent], &[1][..]),
+        ([EVALUATES, RESERVES, RESERVES, Silent, Silent], &[2, 3]),
+        ([RESERVES, RESERVES, RESERVES, RESERVES, Silent], &[1, 2, 3, 4]),
+    ] {
+        let mut state = build_state(scripts, 0);
+        state.operators[0].is_slow = true;
+        assert_eq!(select_at(&state, 0), Action::Claim(build_set(expected_numbers)), "{scripts:?}");
+    }
+}
+
+#[test]
 fn evaluations_are_processed_with_three_of_one_group_or_an_opened_envelope() {
     for (scripts, is_opened, expected) in [
         ([EVALUATES, EVALUATES, EVALUATES, Silent, Silent], false, Action::ProcessEvaluations),

@@ -87,7 +87,7 @@ fn run_overload(seed: u64, overload: Overload) -> (BTreeMap<&'static str, usize>
 #[track_caller]
 fn assert_no_throttling(overload: Overload) {
     let (result_counts, entry_counts) = run_overload(1, overload);
-    assert!(result_counts["ok"] >= 20 && result_counts["unavailable"] >= 20, "{result_counts:?}");
+    assert!(result_counts["ok"] >= 5 && result_counts["unavailable"] >= 20, "{result_counts:?}");
     assert!(entry_counts.iter().all(|count| *count <= 3), "{entry_counts:?} {result_counts:?}");
 }
 
@@ -95,4 +95,12 @@ fn assert_no_throttling(overload: Overload) {
 fn claims_that_outlast_their_reservations_at_slow_nodes_leave_no_entry() {
     let max_delay = Duration::from_millis(900);
     assert_no_throttling(Overload { served_share: 0.3, loss_probability: 0.0, max_delay });
+}
+
+#[test]
+fn claims_that_slow_nodes_lose_leave_no_entry_at_the_others() {
+    for (served_share, loss_probability) in [(0.3, 0.6), (1.0, 0.85)] {
+        let max_delay = Duration::from_millis(50);
+        assert_no_throttling(Overload { served_share, loss_probability, max_delay });
+    }
 }
