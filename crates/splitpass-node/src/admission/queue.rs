@@ -1,8 +1,8 @@
 //! The jobs that await a worker: their order, their batches, and when they are shed.
 //!
 //! The queue sheds only in an overload, which is a backlog that has grown for a whole second in which
-//! the workers ran, or has lasted that long and lets first requests expire. A stall adds its backlog
-//! at once, so it is none. See `journal/admission.md`.
+//! the workers ran, has grown beyond a second's work, or has lasted that long and lets first requests
+//! expire. A stall adds its backlog at once, so it is none. See `journal/admission.md`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -15,6 +15,8 @@ pub const BATCH_LENGTH: usize = 8;
 pub(super) const PASS_BATCH_COUNT: usize = 4;
 /// If no worker has been woken or has taken a pass for this long, those that are awake are stalled.
 const BUSY_DURATION: Duration = Duration::from_millis(2);
+/// If passes are further apart than this, a hint does not wait for the next.
+const MAX_HINT_DELAY: Duration = Duration::from_millis(5);
 /// While packets wait too, one batch in this many is a TLS handshake.
 const CONNECTION_PERIOD: usize = 16;
 /// How long a request is of use. By then its client has retransmitted it, or has finished without it.
@@ -194,7 +196,7 @@ impl<T> Queue<T> {
     }
 
     /// Adds `job`, or sheds it if no worker would reach it. Returns a shed job, unless that is `job`,
-    /// and it `needs_hint`: a worker then sends that.
+    /// and it `needs_hint`: a worker then sends that, if the workers take their passes often.
     pub(super) fn push(
         &mut self,
         rank: Rank,
@@ -209,7 +211,10 @@ impl<T> Queue<T> {
         let key = (level, if self.is_ranked() { rank.hash } else { 0 }, self.sequence_number);
         if self.load.is_overloaded && self.is_out_of_reach(rank, key) {
             self.counts.shed_count += 1;
-            if self.shed_jobs.len() >= self.max_lane_length || !needs_hint(&self.load) {
+            // A new client that has heard nothing for 250 ms connects to all operators.
+            let is_worker_prompt = now <= self.activity_time + MAX_HINT_DELAY
+                && self.shed_jobs.len() < self.max_lane_length;
+            if !is_worker_prompt || !needs_hint(&self.load) {
                 return Some((rank, job, Outcome::Shed));
             }
             self.shed_jobs.push((rank, job, Outcome::Shed));
@@ -367,8 +372,13 @@ impl<T> Queue<T> {
         } else {
             0
         };
-        let is_overloaded =
-            counts.shed_count > 0 || self.growth_interval_count > OVERLOAD_INTERVAL_COUNT;
+        let lifetime_count =
+            counts.served_count as f64 * REQUEST_LIFETIME.div_duration_f64(duration);
+        let will_requests_expire = self.growth_interval_count >= RANKING_INTERVAL_COUNT
+            && self.count_jobs() as f64 > lifetime_count;
+        let is_overloaded = counts.shed_count > 0
+            || will_requests_expire
+            || self.growth_interval_count > OVERLOAD_INTERVAL_COUNT;
         self.load.threshold.end_interval(is_overloaded);
         // Waiting pays only if at least two more jobs arrive meanwhile.
         let is_busy = self.max_batch_delay.mul_f64(counts.arrival_count as f64) >= 2 * duration;

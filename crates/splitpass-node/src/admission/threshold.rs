@@ -115,11 +115,14 @@ mod tests {
         let (mut rng, mut hashes, mut shed_count) = (StdRng::seed_from_u64(1), BTreeSet::new(), 0);
         for time_ms in 0..10_000 {
             let (now, hash) = (Duration::from_millis(time_ms), rng.random());
+            let mut jobs = Vec::new();
             if time_ms % intervals_ms[usize::from(time_ms >= 5000)] == 0 {
                 let rank = Rank { level: Level::First, hash };
-                assert_eq!(queue.push(rank, (), now, |_| true), None);
+                jobs.extend(queue.push(rank, (), now, |_| true));
             }
-            let jobs = if time_ms % 100 == phase_ms { queue.take_pass(0, now) } else { Vec::new() };
+            if time_ms % 100 == phase_ms {
+                jobs.extend(queue.take_pass(0, now));
+            }
             for (rank, (), outcome) in jobs.into_iter().filter(|_| time_ms >= 7000) {
                 match outcome {
                     Outcome::Served { .. } => _ = hashes.insert(rank.hash),

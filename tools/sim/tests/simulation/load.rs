@@ -191,6 +191,21 @@ fn an_overload_through_a_relay_leaves_most_of_the_capacity_to_logins() {
     assert_goodput(&report, capacity, 0.7);
 }
 
+/// Returns the goodput at ten times the capacity, as a fraction of the capacity.
+fn measure_goodput(carrier: Carrier) -> f64 {
+    let scenario = Scenario { speed: 0.25, ..build_scenario() };
+    let scenario = scenario.with_peak_load(0..5, 10.0).with_carrier(carrier);
+    let success_count = run_load(&scenario, 1).get_interval(2..5).success_count;
+    assert!(success_count > 0);
+    success_count as f64 / (3.0 * scenario.compute_capacity())
+}
+
+#[test]
+fn ten_times_the_capacity_by_datagram_leaves_it_to_logins() {
+    let fraction = measure_goodput(Carrier::Datagram);
+    assert!(fraction >= 0.9, "the goodput is {fraction} of the capacity");
+}
+
 #[test]
 fn two_faster_operators_do_not_make_clients_flood_the_other_three() {
     let scenario = build_scenario().with_fault(2, 0..30, 1.5).with_fault(3, 0..30, 1.5);

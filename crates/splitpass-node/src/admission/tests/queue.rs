@@ -83,3 +83,23 @@ fn an_overload_in_pulses_is_detected() {
     }
     panic!("no packet got a hint");
 }
+
+#[test]
+fn a_backlog_that_grows_beyond_the_work_of_a_second_is_an_overload_at_once() {
+    let mut worker = Worker::new(0);
+    worker.run_passes(400, |it| it.submit_starts(10 * CAPACITY));
+    assert!(worker.count_verdicts(|_, verdict| has_hint(verdict)) > 0);
+}
+
+#[test]
+fn a_hint_waits_for_a_worker_only_while_passes_are_frequent() {
+    let mut worker = Worker::new(0);
+    worker.run_passes(2000, |it| it.submit_starts(10 * CAPACITY));
+    let hint_counts = [0, 10].map(|delay_ms| {
+        worker.time += delay_ms * MILLISECOND;
+        worker.verdicts.clear();
+        worker.submit_starts(10 * CAPACITY);
+        worker.count_verdicts(|_, verdict| has_hint(verdict))
+    });
+    assert!(hint_counts[0] == 0 && hint_counts[1] > CAPACITY, "{hint_counts:?}");
+}

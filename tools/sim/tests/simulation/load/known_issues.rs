@@ -2,22 +2,6 @@
 
 use super::*;
 
-/// Returns the goodput at ten times the capacity, as a fraction of the capacity.
-fn measure_goodput(carrier: Carrier) -> f64 {
-    let scenario = Scenario { speed: 0.25, ..build_scenario() };
-    let scenario = scenario.with_peak_load(0..5, 10.0).with_carrier(carrier);
-    let success_count = run_load(&scenario, 1).get_interval(2..5).success_count;
-    assert!(success_count > 0);
-    success_count as f64 / (3.0 * scenario.compute_capacity())
-}
-
-#[test]
-#[should_panic(expected = "the goodput by datagram is below 90% of the capacity")]
-fn ten_times_the_capacity_by_datagram_leaves_it_to_logins() {
-    let fraction = measure_goodput(Carrier::Datagram);
-    assert!(fraction >= 0.9, "the goodput by datagram is below 90% of the capacity");
-}
-
 #[test]
 #[should_panic(expected = "the goodput through a relay is below 90% of the capacity")]
 fn ten_times_the_capacity_through_a_relay_leaves_it_to_logins() {
