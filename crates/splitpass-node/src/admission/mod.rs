@@ -243,7 +243,7 @@ impl<T> Admission<T> {
         let copy_number =
             (1..=NEEDED_COPY_NUMBER).find(|it| self.used_ranks.insert(request_hash ^ it));
         let is_needed = copy_number == Some(NEEDED_COPY_NUMBER) && id.counter == 0;
-        let tag_hash = self.hash_rank([kind, tag], now);
+        let tag_hash = self.hash_tag([kind, tag], arrival, now);
         let position = if load.is_ranked { self.get_operator_position(tag_hash) } else { 0 };
         // A client that has found a low rank can use it once, and once more with a cookie. Whoever
         // sends another's tag first only gives that request another random rank.
@@ -275,7 +275,8 @@ impl<T> Admission<T> {
             _ if copy_number != Some(1) => Level::Redundant,
             // A client repeats no retry, so the fourth operator serves it too if there is capacity.
             _ if id.counter > 0 => {
-                match position < THRESHOLD + usize::from(!load.threshold.are_retries_equal) {
+                let operator_count = THRESHOLD + usize::from(!load.threshold.are_retries_equal);
+                match position < operator_count || load.threshold.are_retries_few {
                     true => Level::Retry,
                     false => Level::Redundant,
                 }
@@ -539,6 +540,16 @@ impl<T> Admission<T> {
         (0..OPERATOR_COUNT)
             .filter(|it| get_key(*it) < own_key && !self.is_unreachable[*it].load(Relaxed))
             .count()
+    }
+
+    /// Returns the rank of a shedding tag. Its low bytes order the operators, and do not depend on the
+    /// time: operators that disagreed on them would leave a login fewer than three replies or hints.
+    fn hash_tag(&self, [kind, tag]: [u64; 2], arrival: Arrival, now: Now) -> u64 {
+        let wall_time = now.wall_time - arrival.datagram_age.unwrap_or_default();
+        let (order_bit_count, rank) =
+            (8 * OPERATOR_COUNT, self.hash_rank([kind, tag], Now { wall_time, ..now }));
+        rank >> order_bit_count << order_bit_count
+            | self.rank_hasher.hash(&tag.to_le_bytes()) >> (64 - order_bit_count)
     }
 
     fn hash_rank(&self, [kind, value]: [u64; 2], now: Now) -> u64 {

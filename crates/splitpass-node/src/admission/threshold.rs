@@ -19,6 +19,9 @@ const RANKED_LEVELS: [Level; 7] = [
 ];
 /// The demand of the first requests at which retries begin to rank with them, and at which that ends.
 const EQUAL_RETRY_DEMANDS: [f64; 2] = [1.5, 1.2];
+/// Retries that need less than this share of the capacity also rank with first requests. A wrong
+/// password needs all five operators, and retries at those that have left it to the others.
+const MAX_FEW_RETRY_DEMAND: f64 = 0.1;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct RankThreshold {
@@ -26,6 +29,8 @@ pub(super) struct RankThreshold {
     average: Flow,
     /// Whether the overload would last without retries, which then improve a user's odds against bots.
     pub(super) are_retries_equal: bool,
+    /// See [`MAX_FEW_RETRY_DEMAND`].
+    pub(super) are_retries_few: bool,
 }
 
 /// The requests of one interval.
@@ -58,13 +63,18 @@ impl RankThreshold {
         // One interval with few first requests suffices, so that the state does not outlast the overload.
         let first_count = average.arrival_counts[0].min(2.0 * flow.arrival_counts[0]);
         let demand = first_count / (average.served_count + 1.0);
+        let retry_count = average.arrival_counts[find_index(Level::Retry).expect("it is ranked")];
+        self.are_retries_few = retry_count < MAX_FEW_RETRY_DEMAND * average.served_count;
         self.are_retries_equal =
             is_overloaded && demand > EQUAL_RETRY_DEMANDS[usize::from(self.are_retries_equal)];
     }
 
     /// Returns the level among whose jobs one of `level` waits.
     pub(super) fn merge_level(&self, level: Level) -> Level {
-        if level == Level::Retry && self.are_retries_equal { Level::First } else { level }
+        match level {
+            Level::Retry if self.are_retries_equal || self.are_retries_few => Level::First,
+            _ => level,
+        }
     }
 
     /// Returns the rate of the requests that precede `rank`, as a multiple of the rate that is served.

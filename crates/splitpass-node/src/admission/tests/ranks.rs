@@ -202,7 +202,34 @@ fn a_shed_login_gets_hints_from_four_operators_or_in_a_larger_overload_from_thre
 }
 
 #[test]
-fn retries_compete_only_while_first_requests_alone_overload_the_node() {
+fn a_few_retries_are_served_by_a_node_that_leaves_logins_to_other_operators() {
+    let mut worker = Worker::new(0);
+    for duration_ms in [3000, 1000] {
+        worker.run_passes(duration_ms, |worker| {
+            worker.submit_starts(CAPACITY * 5 / 4);
+            worker.submit_requests(2, 1, ORIGIN);
+        });
+    }
+    assert!(worker.count_rejected() > 1000);
+    assert_eq!(worker.count_served(Level::Retry), 2 * 250);
+}
+
+#[test]
+fn operators_agree_on_their_order_across_two_periods_of_the_ranks() {
+    let mut workers = [0, 1, 2, 3, 4].map(Worker::new);
+    for (worker, duration_ms) in workers.iter_mut().zip([1996, 2000, 1996, 2000, 1996]) {
+        worker.run_passes(duration_ms, |it| it.submit_starts(3 * CAPACITY));
+    }
+    for tag in 0..100 {
+        let levels = workers.each_mut().map(|worker| {
+            worker.submit_packet(tag, &worker.build_packet(tag, 0), ORIGIN, Duration::ZERO)
+        });
+        assert_eq!(levels.iter().filter(|it| **it == Level::First).count(), THRESHOLD);
+    }
+}
+
+#[test]
+fn many_retries_compete_only_while_first_requests_alone_overload_the_node() {
     for (first_count, expected_fraction) in
         [(3 * CAPACITY, 0.45..0.55), (CAPACITY * 15 / 16, 0.06..0.07)]
     {
