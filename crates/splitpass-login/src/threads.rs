@@ -6,6 +6,8 @@
 use std::cell::Cell;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use tokio::runtime::{Builder, Handle};
@@ -28,13 +30,17 @@ impl PacingExemption {
 }
 
 /// Starts a thread that runs until the process ends, and returns its runtime.
-pub fn start_paced_thread(name: String) -> io::Result<Handle> {
+///
+/// The thread sets `has_idled` whenever it runs out of tasks, and when its sleep ends.
+pub fn start_paced_thread(name: String, has_idled: Arc<AtomicBool>) -> io::Result<Handle> {
     let runtime = Builder::new_current_thread()
         .enable_all()
         .on_thread_unpark(|| WAKE_TIME.set(Instant::now()))
-        .on_thread_park(|| {
+        .on_thread_park(move || {
+            has_idled.store(true, Relaxed);
             if EXEMPTIONS.with(Arc::strong_count) == 1 {
                 std::thread::sleep(MIN_WAKE_INTERVAL.saturating_sub(WAKE_TIME.get().elapsed()));
+                has_idled.store(true, Relaxed);
             }
         })
         .build()?;

@@ -72,7 +72,7 @@ pub fn start_accepting(
         sender
     };
     let queues = workers.iter().map(start_worker).collect();
-    let acceptor = start_paced_thread("acceptor".to_owned())?;
+    let acceptor = start_paced_thread("acceptor".to_owned(), Arc::default())?;
     let _context = acceptor.enter();
     let listener = tokio::net::TcpListener::from_std(listener)?;
     server.tasks.spawn(accept_connections(Arc::clone(server), listener, queues));

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicI32, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use tokio::runtime::Handle;
@@ -41,14 +41,14 @@ pub struct OverloadControl {
 pub struct PendingRequest(Arc<OverloadControl>);
 
 impl OverloadControl {
-    /// Starts a thread that probes `workers` in turn, until the result is dropped.
-    pub fn start(workers: Vec<Handle>) -> std::io::Result<Arc<Self>> {
+    /// Starts a thread that probes `workers` in turn, until the result is dropped. Each of them
+    /// sets `has_idled` when it runs out of tasks.
+    pub fn start(workers: Vec<Handle>, has_idled: Arc<AtomicBool>) -> std::io::Result<Arc<Self>> {
         let control = Arc::new(Self::new(workers.len()));
         let weak_control = Arc::downgrade(&control);
         std::thread::Builder::new().name("overload".to_owned()).spawn(move || {
             let mut start_time = Instant::now();
             for worker in workers.iter().cycle() {
-                let park_count = worker.metrics().worker_park_count(0);
                 std::thread::sleep(PROBE_INTERVAL.saturating_sub(start_time.elapsed()));
                 let Some(control) = weak_control.upgrade() else { return };
                 let (sender, receiver) = std::sync::mpsc::channel();
@@ -59,8 +59,8 @@ impl OverloadControl {
                     sender.send(())
                 });
                 let _ = receiver.recv();
-                // If the worker has run out of tasks, another process has caused the delay.
-                let has_parked = worker.metrics().worker_park_count(0) != park_count;
+                // If a worker has run out of tasks, another process has caused the delay.
+                let has_parked = has_idled.swap(false, Relaxed);
                 control.record_probe(if has_parked {
                     Duration::ZERO
                 } else {

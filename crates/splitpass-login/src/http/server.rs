@@ -70,7 +70,9 @@ impl Server {
         let (help, kinds) =
             ("Refusals in an overload", ["lookup", "page", "request", "connection"]);
         let worker_count = tokio::runtime::Handle::current().metrics().num_workers();
-        let workers = (0..worker_count).map(|index| start_paced_thread(format!("worker-{index}")));
+        let has_idled = Arc::<AtomicBool>::default();
+        let workers = (0..worker_count)
+            .map(|index| start_paced_thread(format!("worker-{index}"), Arc::clone(&has_idled)));
         let workers = workers.collect::<Result<Vec<_>, _>>()?;
         let server = Arc::new(Self {
             tls: ArcSwapOption::from_pointee(
@@ -84,7 +86,7 @@ impl Server {
             trusted_proxies: config.list_trusted_proxies(),
             has_reported_proxy: AtomicBool::new(false),
             source_limits: SourceLimits::new(&config.rate_limits),
-            overload: OverloadControl::start(workers.clone())?,
+            overload: OverloadControl::start(workers.clone(), has_idled)?,
             connections: ConnectionLimit::new(reserve_client_descriptors(
                 connection_count as usize,
             )?),
