@@ -35,6 +35,8 @@ impl PacingExemption {
 pub fn start_paced_thread(name: String, has_idled: Arc<AtomicBool>) -> io::Result<Handle> {
     let runtime = Builder::new_current_thread()
         .enable_all()
+        // Results of queries and of the relay's links arrive through that queue.
+        .global_queue_interval(2)
         .on_thread_unpark(|| WAKE_TIME.set(Instant::now()))
         .on_thread_park(move || {
             has_idled.store(true, Relaxed);

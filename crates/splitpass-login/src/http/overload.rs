@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(10);
-/// A login waits in the scheduler's queues about 30 times.
-const MAX_SCHEDULING_DELAY: Duration = Duration::from_millis(5);
+/// A login waits in the scheduler's queues about 20 times.
+const MAX_SCHEDULING_DELAY: Duration = Duration::from_millis(15);
 /// For each worker. At full load, these are the requests of about a fifth of a second.
 const MAX_PENDING_COUNT: usize = 512;
 /// Beyond this multiple, every request is refused, which bounds the memory.
@@ -145,9 +145,9 @@ mod tests {
             list_admissions(&control)
         };
         assert_eq!(record_probes(1, 60_000), [ALL; 3]);
-        assert_eq!(record_probes(30, 6), [SOME, ALL, ALL]);
-        assert_eq!(record_probes(50, 6), [NONE, SOME, ALL]);
-        assert_eq!(record_probes(50, 6), [NONE, NONE, ALL]);
+        assert_eq!(record_probes(30, 18), [SOME, ALL, ALL]);
+        assert_eq!(record_probes(50, 18), [NONE, SOME, ALL]);
+        assert_eq!(record_probes(50, 18), [NONE, NONE, ALL]);
         assert_eq!(record_probes(200, 1), [ALL; 3]);
     }
 
