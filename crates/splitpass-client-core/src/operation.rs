@@ -17,7 +17,7 @@ use splitpass_protocol::{AccountId, Epochs, OPERATOR_COUNT, OperatorIndex, THRES
 
 use super::channels::Channels;
 use super::documents::ClusterView;
-use super::{Client, Platform, Username};
+use super::{Carrier, Client, Platform, Username};
 
 /// An expiry that is closer than this is replaced before a retry.
 const MIN_REMAINING_LIFETIME: Duration = Duration::from_secs(1);
@@ -58,6 +58,8 @@ pub(super) struct Operation {
     pub has_four_rejections: bool,
     /// Whether a try of this write has ended without a commit.
     pub has_failed_try: bool,
+    /// Whether it is a refresh, which no user waits for.
+    pub is_refresh: bool,
     pub channels: Arc<Mutex<Channels>>,
     /// The device's token from its last login.
     pub priority_token: Option<PriorityToken>,
@@ -96,6 +98,7 @@ impl Operation {
             opening_subset: None,
             has_four_rejections: false,
             has_failed_try: false,
+            is_refresh: false,
             commit_extension: Duration::ZERO,
             extension_count: 0,
             epoch_selector: EpochSelector::default(),
@@ -110,6 +113,13 @@ impl Operation {
     pub fn create_successor(&self) -> Self {
         let deadline = self.deadline.saturating_sub(self.commit_extension);
         Self { deadline, ..Self::new(&self.client, self.account) }
+    }
+
+    /// Returns the refresh that follows this login, on its connections.
+    pub fn create_refresh(&self) -> Self {
+        let refresh = Self { is_refresh: true, ..Self::new(&self.client, self.account) };
+        refresh.channels.lock().carriers.clone_from(&self.channels.lock().carriers);
+        refresh
     }
 
     /// Continues the channels of an earlier operation that called this. It precedes any request.
@@ -149,6 +159,15 @@ impl Operation {
         let output = future.await;
         self.deadline = self.deadline.saturating_add(self.get_monotonic_time() - start_time);
         output
+    }
+
+    /// Gives a login's last request to the relay one round trip to end, so that the next one needs no
+    /// second connection.
+    pub async fn wait_for_relay_connection(&self) {
+        let round_trip = self.channels.lock().round_trips[Carrier::Relay as usize];
+        if let Some(round_trip) = round_trip {
+            self.get_platform().sleep(round_trip).await;
+        }
     }
 
     /// Returns the operators that the client may contact.

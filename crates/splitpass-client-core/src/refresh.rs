@@ -54,12 +54,12 @@ impl Client {
                 let new_password =
                     NewPassword { username, password, device_key, inherited_key, backup: None };
                 let authority = Authority::Refresh(&handshake, version, ticket.as_ref());
-                let (kind, operation) =
-                    (WriteKind::Refresh, &mut Operation::new(&client, operation.account));
+                operation.wait_for_relay_connection().await;
+                let operation = &mut operation.create_refresh();
                 let result = client.set_password(
                     operation,
                     new_password,
-                    kind,
+                    WriteKind::Refresh,
                     authority,
                     None,
                     &mut device,

@@ -308,6 +308,9 @@ impl Write<'_> {
                 operation.extend_for_commit(MIN_COMMIT_TIMEOUT);
             }
             let (kind, value) = (authorization.statement.intent.kind, self.value.clone());
+            if operation.is_refresh {
+                operation.wait_for_relay_connection().await;
+            }
             let request = Request::Write(Box::new(WriteRequest { authorization, value }));
             let receipt = self.commit(operation, &request, (kind, version), device).await?;
             if receipt.is_some() {

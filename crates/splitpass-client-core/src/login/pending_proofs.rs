@@ -92,6 +92,14 @@ pub(super) async fn deliver_proofs(operation: &mut Operation, precedes_login: bo
         OperatorSet::from_fn(|it| proofs.iter().any(|proof| proof.is_holder[it.to_offset()]));
     let (sender, receiver) = oneshot::channel();
     let has_quorum = operation.has_quorum_without(holders);
+    // The login has just sent its finishes, whose replies a relay was not asked for.
+    if precedes_login
+        && has_quorum
+        && operation.is_refresh
+        && operation.client.config.relay.is_some()
+    {
+        return;
+    }
     operation.client.spawn(async move {
         let mut exchange = Exchange::new(delivery);
         // The attempt has reached each holder on the carrier that its route remembers.

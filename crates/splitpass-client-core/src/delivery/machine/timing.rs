@@ -9,7 +9,7 @@ use splitpass_protocol::THRESHOLD;
 use super::Delivery;
 use super::request::{Request, RequestKind, Schedule, State};
 use crate::Carrier::{self, Datagram, Https, Relay};
-use crate::delivery::conditions::{Conditions, Mode};
+use crate::delivery::conditions::{Conditions, ConnectionPolicy, Mode};
 use crate::delivery::timers::*;
 
 impl Delivery {
@@ -210,6 +210,16 @@ impl Delivery {
                 return None;
             }
             (_, State::Due) => return Some(Duration::ZERO),
+            // A retry is probably about to leave, and this request would hold the connection.
+            (Relay, State::Late)
+                if is_blocked
+                    && !conditions.has_relay_request
+                    && count > 1
+                    && conditions.reply_count > THRESHOLD
+                    && conditions.connection_policy == ConnectionPolicy::Quorum =>
+            {
+                return Some(last_time + BASE_TIMEOUT);
+            }
             (Relay, State::Late)
                 if is_blocked || conditions.has_relay_request && conditions.mode == Mode::Idle =>
             {

@@ -161,7 +161,7 @@ fn get_query_time(state: &State, rejection: Rejection) -> Option<Duration> {
     let delay =
         if rejection.members.count() > THRESHOLD { Duration::ZERO } else { CONNECTION_DELAY / 2 };
     (state.outages.is_none() && !state.list_operators(is_useful).is_empty())
-        .then_some(rejection.first_start_time + delay)
+        .then_some(rejection.end_time + delay)
 }
 
 fn has_outage(state: &State, index: OperatorIndex) -> bool {

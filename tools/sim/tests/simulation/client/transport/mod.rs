@@ -6,6 +6,7 @@ mod forward_secrecy;
 mod hints;
 mod pages;
 mod rejections;
+mod relay_connections;
 mod relays;
 mod replays;
 mod routes;
