@@ -43,7 +43,8 @@ pub(crate) struct Links {
 #[derive(Clone, Copy, Default)]
 struct Link {
     is_reachable: bool,
-    /// Whether the last heartbeat got neither a response nor a prompt error.
+    /// Whether a heartbeat has timed out since the last response. A later one fails early when its
+    /// silent connection is closed.
     is_stalled: bool,
     /// The monotonic time of the last response, or of the first heartbeat if there was none.
     contact_time: Option<Duration>,
@@ -283,7 +284,8 @@ async fn send_heartbeat(
         .then_some((cluster_digest, response.claims_revision));
     }
     link.is_reachable = sample.is_some();
-    link.is_stalled = !link.is_reachable && round_trip >= HEARTBEAT_TIMEOUT / 2;
+    link.is_stalled =
+        !link.is_reachable && (link.is_stalled || round_trip >= HEARTBEAT_TIMEOUT / 2);
     link.contact_time = link.contact_time.filter(|_| !link.is_reachable).or(Some(sent_at));
     link.shares_partition = target.partitions.is_some();
     state.links.by_node.lock().insert(key, link);

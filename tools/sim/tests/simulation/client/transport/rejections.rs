@@ -85,6 +85,18 @@ fn operator_that_only_https_reaches_gets_a_connection_once_its_peers_hear_it_aga
 }
 
 #[test]
+fn operator_stays_stalled_when_a_later_heartbeat_fails_early() {
+    let fixture = Fixture::new(12);
+    fixture.pause(get_name(1));
+    fixture.advance_time(3 * SECOND);
+    fixture.crash(get_name(1));
+    fixture.advance_time(2 * SECOND);
+    let capture = fixture.capture_packets();
+    assert_eq!(fixture.log_in("wrong").0.unwrap_err(), ClientError::InvalidCredentials);
+    assert_eq!(capture.list_receivers(Carrier::Https), [0; 0]);
+}
+
+#[test]
 fn wrong_password_is_reported_within_2_s_of_a_crash() {
     let fixture = Fixture::new(10);
     fixture.crash(get_name(1));
