@@ -4,7 +4,7 @@ mod schnorr;
 
 use curve25519_dalek::Scalar;
 use rand_core::CryptoRng;
-use subtle::ConstantTimeEq;
+use subtle::{Choice, ConstantTimeEq};
 use zeroize::Zeroizing;
 
 use crate::backend::{Base, GroupBatch, Hash};
@@ -268,7 +268,7 @@ impl ClientLogin {
         let count_operators = |candidate: &Response| {
             let pairs = answers.iter().zip(responses.iter());
             let operator_bits = pairs.fold(0, |bits, (answer, response)| {
-                bits | response.ct_eq(candidate).unwrap_u8() << answer.operator.get()
+                bits | compare_responses(response, candidate).unwrap_u8() << answer.operator.get()
             });
             operator_bits.count_ones() as usize
         };
@@ -278,7 +278,7 @@ impl ClientLogin {
             .ok_or(CryptoError::InvalidEnvelope)?;
         let contents =
             password.derive_envelope(get_array(response, 32), &self.cluster_id, identities);
-        if !bool::from(contents.response.ct_eq(response)) {
+        if !bool::from(compare_responses(&contents.response, response)) {
             return Err(CryptoError::InvalidEnvelope);
         }
         Ok(OpenedEnvelope { masking_key, contents })
@@ -320,7 +320,7 @@ impl ClientLogin {
             if sums[2 * index].is_none() {
                 return Err(CryptoError::InvalidAnswer(answer.operator));
             }
-            if !bool::from(responses[index].ct_eq(&contents.response)) {
+            if !bool::from(compare_responses(&responses[index], &contents.response)) {
                 return Err(CryptoError::InvalidEnvelope);
             }
             if !bool::from(keys[index].server_mac.ct_eq(&answer.ke2.0[offset::KE2_MAC..])) {
@@ -353,6 +353,14 @@ impl OpenedEnvelope {
     pub fn get_export_key(&self) -> SymmetricKey {
         SymmetricKey::from_bytes(get_array(&self.contents.export_key, 0))
     }
+}
+
+/// Compares in constant time, by words: `subtle` puts an optimization barrier after each element.
+fn compare_responses(left: &Response, right: &Response) -> Choice {
+    let words = std::iter::zip(left.as_chunks().0, right.as_chunks().0);
+    words.fold(Choice::from(1), |is_equal, (left, right)| {
+        is_equal & u64::from_le_bytes(*left).ct_eq(&u64::from_le_bytes(*right))
+    })
 }
 
 fn unmask_responses<'a>(

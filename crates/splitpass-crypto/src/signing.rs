@@ -119,7 +119,14 @@ impl SigningKey {
 
 impl Clone for SigningKey {
     fn clone(&self) -> Self {
-        Self { public_key: self.public_key.clone(), ..Self::from_seed(&self.seed) }
+        let ExpandedSecretKey { scalar, hash_prefix } = self.expanded;
+        Self {
+            seed: self.seed.clone(),
+            expanded: ExpandedSecretKey { scalar, hash_prefix },
+            public_key: self.public_key.clone(),
+            #[cfg(feature = "aws-lc")]
+            key_pair: OnceLock::new(),
+        }
     }
 }
 
