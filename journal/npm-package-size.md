@@ -173,3 +173,6 @@ keys and the device's key log raised it to 381 KB, and the limit to 385 KB. Late
 them to 389 and 395 KB.
 
 Rationed connections, writes in halves and pages of `cluster.json` raised the archive to 400 KB, and the limit to 402 KB. Leaving the pages out of this package was rejected: browsers are the clients without saved state.
+
+Placements, peers' statuses, batched session checks, the order of claims and the refresh's connection raised it to 403 KB, and the limit to 405 KB. Replacing the `Debug` code of error types by a trap
+saved 0.6 KB. The messages of removed panics are still in the data, about 3 KB before compression: the linked module does not say where each ends.
