@@ -9,7 +9,7 @@ use splitpass_protocol::ticket::Action;
 #[derive(clap::Args)]
 #[command(next_help_heading = "Cluster settings")]
 pub struct InitialSettings {
-    /// Number of partitions, which bounds the nodes per operator and never changes [default: 1024]
+    /// Number of partitions, which bounds the nodes per operator and never changes [default: 4096]
     #[arg(long, value_name = "COUNT")]
     partitions: Option<u16>,
     /// Length of the guess limit's sliding window, which never changes [default: 3600]

@@ -101,7 +101,7 @@ impl BorshDeserialize for Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
-            partition_count: 1024,
+            partition_count: 4096,
             guess_limit: 12,
             guess_window_s: 3600,
             token_lifetime_s: 300,
