@@ -1,4 +1,4 @@
-//! Moving partitions off an operator's slow and dead nodes. `docs/internals/balancing.md` has the rules.
+//! Moving partitions off an operator's slow and dead nodes. `docs/internals/recovery.md` has the rules.
 //!
 //! Each node keeps its own history in a [`NodeReport`]. A [`Balancer`] fetches the reports, calls
 //! [`plan_moves`], has the peers confirm each move, and publishes a new placement. It stores nothing.

@@ -87,7 +87,9 @@ pub enum Reason {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Obstacle {
     /// See [`Policy::max_utilization`].
-    #[error("no other node is healthy and has CPU time and disk space for them")]
+    #[error(
+        "no other node has been healthy for long enough, and has CPU time and disk space for them"
+    )]
     NoRoom,
     /// See [`Placement::lost_ranges`].
     #[error("they were already taken from a dead node within the guess window")]
@@ -98,8 +100,11 @@ pub enum Obstacle {
     /// See [`MoveSurvey::silence_s`].
     #[error("fewer than three other operators serve them with this release and cluster.json")]
     TooFewPeers,
+    /// See [`Policy::silence_s`].
+    #[error("three other operators have not missed it for long enough")]
+    ShortSilence,
     /// The operator's own network is split.
-    #[error("the other operators or nodes disagree on whether it is reachable")]
+    #[error("it answers the balancer or the destination, but not both")]
     Disputed,
 }
 
@@ -203,11 +208,11 @@ impl Move {
     /// Fails unless the destination's `survey` permits the move.
     pub fn check_survey(&self, survey: MoveSurvey, policy: &Policy) -> Result<(), Obstacle> {
         let silence_s = survey.silence_s.ok_or(Obstacle::TooFewPeers)?;
-        let is_confirmed = match self.reason {
-            Reason::Dead => !survey.is_source_reachable && silence_s >= policy.silence_s,
-            _ => survey.is_source_reachable,
-        };
-        is_confirmed.then_some(()).ok_or(Obstacle::Disputed)
+        match (self.reason == Reason::Dead, survey.is_source_reachable) {
+            (true, true) | (false, false) => Err(Obstacle::Disputed),
+            (true, false) if silence_s < policy.silence_s => Err(Obstacle::ShortSilence),
+            _ => Ok(()),
+        }
     }
 }
 

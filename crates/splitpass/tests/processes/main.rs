@@ -5,6 +5,7 @@ mod accounts;
 mod administration;
 mod audit_log;
 mod background_load;
+mod balancing;
 mod client_library;
 mod crashes;
 mod dev;
