@@ -136,10 +136,7 @@ impl Branch {
     pub(super) fn find_child<'a>(&'a self, bounds: Bounds<'a>, target: Target) -> Child<'a> {
         // The first child has no key.
         let (prefixes, prefix) = (&self.key_prefixes[1..], get_key_prefix(target.key));
-        // The loads of a binary search depend on each other, so its cache misses would not overlap.
-        let line_count = prefixes.iter().step_by(8).filter(|other| **other < prefix).count();
-        let mut index = 8 * line_count.saturating_sub(1);
-        index += prefixes[index..].iter().take(8).filter(|other| **other < prefix).count();
+        let mut index = prefixes.partition_point(|other| *other < prefix);
         while prefixes.get(index) == Some(&prefix) && target.follows(self.get_key(index + 1)) {
             index += 1;
         }
