@@ -43,7 +43,7 @@ four nodes per operator, 40 million active accounts would take about 28 hours.
 
 ## The rate follows the spare capacity
 
-A fixed 100 a second ignores a node's size, and took 14 hours for 40 million accounts. Each second a node now adds 250 refreshes a second
+A fixed 100 a second ignores a node's size, and took 14 hours for 40 million accounts. Each second a node adds refreshes
 for every core that its process leaves unused, below 60% of its workers' cores. It subtracts as much above that. A backlog of requests or
 of the store's writes halves what exceeds 100, which covers a slow disk and a host that gives the process little time. The rate never exceeds the
 last second's demand by more than 100, so a quiet night saves nothing for the morning.
@@ -57,4 +57,19 @@ last second's demand by more than 100, so a quiet night saves nothing for the mo
 Slower operators get the writes that faster ones authorize. An authorization needs three operators that have capacity to spare, and those
 three can serve the logins too. If one of them stops, the slower ones refuse, and refreshes stop with it.
 
-In the unit test's model, with 130 us per login and 2 ms per refresh on four workers, 5,000 logins a second leave 700 to 1,000 refreshes.
+## With real processes
+
+Five nodes had one core each, and 200,000 accounts. One operator rotated its keys, and logins by datagram then ran in steps of 12 s. Each cell is the end of its step, in one run. No login failed.
+
+| Logins/s | Without a rotation: CPU; p99, ms | First version: refreshes/s; CPU; p99 | Now |
+|---|---|---|---|
+| 400 | 23%; 9 | 246; 38%; 15 | **395**; 43%; 10 |
+| 1,000 | 23%; 12 | 409; 60%; 14 | 446; 62%; 14 |
+| 2,000 | 30%; 13 | 256; **71%**; 22 | 316; 62%; 17 |
+
+The first version left capacity unused, and was still above its 60% after 12 s of the highest rate. It now settles within 4 s. There were two causes, whose fixes were not measured apart:
+
+- The login inside a refresh has an outdated credential too, and counted as demand. So 80 logins a second got 50 refreshes, which `every_login_refreshes_below_the_minimum_rate` shows.
+- The step assumed 2 ms per refresh, and it takes [under 1](change-cost.md). A node now adds 500 refreshes a second per unused core. That stays stable up to 4 ms per refresh.
+
+At 2,000 logins/s a node refused the starts of 3 to 8% of the refreshes. The cause was not traced. Such a refresh waits for the next login.

@@ -38,7 +38,7 @@ I first believed that one token's three signatures left five of eight SIMD lanes
 
 ## Changes
 
-[Two datagrams](write-in-two-datagrams.md) removed each node's TLS connection, and the store no longer checks a page for every read. This is a worker's profile after both, at 100 changes/s on a busy machine:
+[change-cost.md](change-cost.md) has the later measurement beside logins. [Two datagrams](write-in-two-datagrams.md) removed each node's TLS connection, and the store no longer checks a page for every read. This is a worker's profile after both, at 100 changes/s on a busy machine:
 
 | Share of the worker | % |
 |---|---|
