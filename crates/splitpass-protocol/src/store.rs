@@ -127,6 +127,18 @@ pub trait Store: Send + Sync + 'static {
         limit: usize,
     ) -> Result<Vec<Row>, StoreError>;
 
+    /// As [`Store::scan`] of [`Table::Attempts`], but may leave out the rows whose headers expire before
+    /// `_min_expiry`.
+    fn scan_attempts(
+        &self,
+        first_key: &[u8],
+        last_key: &[u8],
+        limit: usize,
+        _min_expiry: Duration,
+    ) -> Result<Vec<Row>, StoreError> {
+        self.scan(Table::Attempts, first_key, last_key, limit)
+    }
+
     /// Returns all rows with `first_key <= key <= last_key` that were not lost to corruption.
     fn scan_remaining(
         &self,

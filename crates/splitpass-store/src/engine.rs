@@ -168,13 +168,15 @@ impl Engine {
         }
     }
 
-    /// Returns the rows that exist, whether or not the range is damaged.
+    /// Returns the rows that exist, whether or not the range is damaged. It may leave out attempts that
+    /// expire before `min_expiry_ms`.
     pub(crate) fn scan(
         &self,
         table: Table,
         first_key: &[u8],
         last_key: &[u8],
         limit: usize,
+        min_expiry_ms: u64,
     ) -> Result<Vec<Row>, DatabaseError> {
         if first_key > last_key {
             return Ok(Vec::new());
@@ -194,6 +196,7 @@ impl Engine {
             .collect();
         drop(overlay);
 
+        let runs = runs.map(|runs| runs.skip_expired(min_expiry_ms));
         let active_rows = active_changes.into_iter().map(Ok).map(convert_owned_row);
         let frozen_rows =
             frozen.iter().flat_map(|(frozen, _)| frozen.iter_range(table, first_key, last_key));

@@ -128,6 +128,22 @@ impl DiskStore {
         }
     }
 
+    fn scan_undamaged(
+        &self,
+        table: Table,
+        first_key: &[u8],
+        last_key: &[u8],
+        limit: usize,
+        min_expiry_ms: u64,
+    ) -> Result<Vec<Row>, StoreError> {
+        self.engine.read_consistently(|| {
+            let rows = self.engine.scan(table, first_key, last_key, limit, min_expiry_ms)?;
+            let last_row = rows.last().filter(|_| rows.len() == limit);
+            let last_key = last_row.map_or(last_key, |(key, _)| key);
+            self.engine.database.check_undamaged(table, first_key, last_key).map(|()| rows)
+        })
+    }
+
     fn flush_and_set_status(&self, status: GuardStatus) -> Result<(), DiskError> {
         block_on(self.wait_until_durable(self.get_written_position()))?;
         self.engine.guard.set_status(status).with_path(&self.engine.options.guard_path)
@@ -173,12 +189,18 @@ impl Store for DiskStore {
         last_key: &[u8],
         limit: usize,
     ) -> Result<Vec<Row>, StoreError> {
-        self.engine.read_consistently(|| {
-            let rows = self.engine.scan(table, first_key, last_key, limit)?;
-            let last_row = rows.last().filter(|_| rows.len() == limit);
-            let last_key = last_row.map_or(last_key, |(key, _)| key);
-            self.engine.database.check_undamaged(table, first_key, last_key).map(|()| rows)
-        })
+        self.scan_undamaged(table, first_key, last_key, limit, 0)
+    }
+
+    fn scan_attempts(
+        &self,
+        first_key: &[u8],
+        last_key: &[u8],
+        limit: usize,
+        min_expiry: Duration,
+    ) -> Result<Vec<Row>, StoreError> {
+        let min_expiry_ms = min_expiry.as_millis() as u64;
+        self.scan_undamaged(Table::Attempts, first_key, last_key, limit, min_expiry_ms)
     }
 
     fn scan_remaining(
@@ -187,7 +209,8 @@ impl Store for DiskStore {
         first_key: &[u8],
         last_key: &[u8],
     ) -> Result<Vec<Row>, StoreError> {
-        self.engine.read_consistently(|| self.engine.scan(table, first_key, last_key, usize::MAX))
+        self.engine
+            .read_consistently(|| self.engine.scan(table, first_key, last_key, usize::MAX, 0))
     }
 
     fn list_damaged_ranges(&self) -> Vec<DamagedRange> {

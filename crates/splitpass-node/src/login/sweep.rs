@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join;
 use splitpass_protocol::AccountId;
 use splitpass_protocol::store::StoreError;
 
@@ -22,12 +23,45 @@ const LONG_DELAY: Duration = Duration::from_millis(100);
 /// The delay between two passes.
 const PASS_INTERVAL: Duration = Duration::from_secs(30);
 
-/// Deletes expired rows. The first pass also asks the peers about every entry, because its login
-/// may have completed while this node was down.
+/// Deletes expired rows, and once asks the peers about every entry.
 pub(super) async fn run_sweeps(node: Arc<Node>) {
+    join(repeat_passes(&node), check_stored_entries(&node)).await;
+}
+
+/// Schedules a check of each entry, because its login may have completed while this node was down.
+///
+/// A flood keeps the schedule full for as long as it lasts, so the deletions must not wait for this.
+async fn check_stored_entries(node: &Node) {
+    let mut first_key = vec![0];
+    loop {
+        let Ok(page) = read_page(node, &first_key) else {
+            node.environment.sleep(PASS_INTERVAL).await;
+            continue;
+        };
+        for (account, log) in &page {
+            let residual =
+                log.iter_residual().map(|it| EntryKey { attempt: it.attempt, version: 0 });
+            for key in log.get_entries().iter().map(|entry| entry.key).chain(residual) {
+                peer_check::schedule(node, key.to_confirmation(*account));
+            }
+        }
+        let Some((account, _)) = page.last() else { return };
+        first_key = [&account.0[..], &[0]].concat();
+        node.environment.sleep(SHORT_DELAY).await;
+        while node.login.checks.is_half_full() {
+            node.environment.sleep(LONG_DELAY).await;
+        }
+    }
+}
+
+fn read_page(node: &Node, first_key: &[u8]) -> Result<Vec<(AccountId, AttemptLog)>, StoreError> {
+    transfer::scan_logs(node, first_key, &[0xff; 32], PAGE_LENGTH, Duration::ZERO)
+}
+
+async fn repeat_passes(node: &Node) {
     let mut is_first_pass = true;
     loop {
-        match run_pass(&node, is_first_pass).await {
+        match run_pass(node, is_first_pass).await {
             Ok(()) => is_first_pass = false,
             Err(error) => tracing::warn!(%error, "cannot sweep the attempt log"),
         }
@@ -43,7 +77,7 @@ async fn run_pass(node: &Node, is_first_pass: bool) -> Result<(), StoreError> {
     let mut first_key = vec![0];
     loop {
         node.store.expire_attempts(node.get_aging_time(), limits.attempt_lifetime);
-        let page = transfer::scan_logs(node, &first_key, &[0xff; 32], PAGE_LENGTH)?;
+        let page = read_page(node, &first_key)?;
         gauges.recount_page(&page, &limits);
         let mut expired_count = 0;
         for (account, log) in &page {
@@ -51,12 +85,6 @@ async fn run_pass(node: &Node, is_first_pass: bool) -> Result<(), StoreError> {
                 expired_count += 1;
                 delete_if_expired(node, account)?;
                 pacer.add_cost(ROW_COST).await;
-            }
-            let residual =
-                log.iter_residual().map(|it| EntryKey { attempt: it.attempt, version: 0 });
-            let keys = log.get_entries().iter().map(|entry| entry.key).chain(residual);
-            for key in keys.take_while(|_| is_first_pass) {
-                peer_check::schedule(node, key.to_confirmation(*account));
             }
         }
         // A long pass must not delay this table, whose rows expire in key order.
@@ -69,9 +97,6 @@ async fn run_pass(node: &Node, is_first_pass: bool) -> Result<(), StoreError> {
         }
         let is_urgent = is_first_pass || expired_count > PAGE_LENGTH / 4;
         node.environment.sleep(if is_urgent { SHORT_DELAY } else { LONG_DELAY }).await;
-        while is_first_pass && node.login.checks.is_half_full() {
-            node.environment.sleep(LONG_DELAY).await;
-        }
     }
 }
 

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_protocol::AccountId;
 use splitpass_protocol::encoding::DecodeError;
 use splitpass_protocol::message::Refusal;
-use splitpass_protocol::store::{StoreError, Table};
+use splitpass_protocol::store::StoreError;
 
 use super::attempts::{AttemptLog, Class, EntryClass, EntryKey, Limits};
 use super::proof::Proof;
@@ -43,7 +43,7 @@ impl ExportedAttempts {
 }
 
 /// Returns the attempts that expire within `expiries` on the aging clock, for the first `limit`
-/// accounts in `accounts` that have a row. Fewer than `limit` means the end.
+/// accounts in `accounts` that the store lists. Fewer than `limit` means the end.
 pub(crate) fn export_attempts(
     node: &Node,
     accounts: RangeInclusive<AccountId>,
@@ -71,7 +71,7 @@ pub(crate) fn export_attempts(
         });
         ExportedAttempts { account, entries: entries.chain(markers).collect() }
     };
-    let logs = scan_logs(node, &accounts.start().0, &accounts.end().0, limit)?;
+    let logs = scan_logs(node, &accounts.start().0, &accounts.end().0, limit, expiries.start)?;
     Ok(logs.into_iter().map(export_log).collect())
 }
 
@@ -120,7 +120,7 @@ pub(crate) fn delete_attempts(
     limit: usize,
     is_selected: impl Fn(&AccountId) -> bool,
 ) -> Result<(), Refusal> {
-    let logs = scan_logs(node, &accounts.start().0, &accounts.end().0, limit)?;
+    let logs = scan_logs(node, &accounts.start().0, &accounts.end().0, limit, Duration::ZERO)?;
     for (account, mut log) in logs.into_iter().filter(|(account, _)| is_selected(account)) {
         let _guard = node.lock_account(&account);
         log.clear();
@@ -154,12 +154,14 @@ fn apply_markers(
     classified
 }
 
-/// Returns the first `limit` rows from `first_key` to `last_key`, including wholly expired ones.
+/// Returns the first `limit` rows from `first_key` to `last_key`, including wholly expired ones. Those
+/// that expire before `min_expiry` may be left out.
 pub(super) fn scan_logs(
     node: &Node,
     first_key: &[u8],
     last_key: &[u8],
     limit: usize,
+    min_expiry: Duration,
 ) -> Result<Vec<(AccountId, AttemptLog)>, StoreError> {
     let aging_time = node.get_aging_time();
     let decode_row = |(key, value): (Vec<u8>, Vec<u8>)| {
@@ -169,7 +171,7 @@ pub(super) fn scan_logs(
         Ok((account, AttemptLog::decode(&value, aging_time)?))
     };
     node.store
-        .scan(Table::Attempts, first_key, last_key, limit)?
+        .scan_attempts(first_key, last_key, limit, min_expiry)?
         .into_iter()
         .map(decode_row)
         .collect()

@@ -74,6 +74,11 @@ impl Runs {
         self.0.iter().map(|run| run.get_file_bytes()).sum()
     }
 
+    /// Returns the runs that will remain at `time_ms`. Only the oldest are left out, since they hide no row.
+    pub(crate) fn skip_expired(&self, time_ms: u64) -> Self {
+        Self(self.0.iter().skip_while(|run| run.footer.expiry_ms < time_ms).cloned().collect())
+    }
+
     /// Returns `Some(None)` for a deletion, and `None` if no run has `key`.
     pub(crate) fn get(&self, key: &[u8]) -> Result<Option<Option<Vec<u8>>>> {
         let hash = KeyHash::new(key);

@@ -241,3 +241,20 @@ fn lookup_among_keys_with_one_prefix_does_not_read_the_run_from_its_start() {
     let rows = store.scan(TABLE, &build_key(row_count / 2), &[0xff], usize::MAX).unwrap();
     assert_eq!(rows.len(), row_count / 2);
 }
+
+#[test]
+fn scan_of_recent_attempts_skips_only_the_oldest_runs_and_reveals_no_replaced_row() {
+    let fixture = build_fixture();
+    let store = fixture.open_expecting(Intact);
+    checkpoint_flood(&store, 0..2000, 100);
+    checkpoint_flood(&store, 2000..4000, 200);
+    // This run expires early, and replaces half of the previous one's rows.
+    checkpoint_flood(&store, 3000..5000, 110);
+    let count_rows_expiring_at = |min_expiry_s, expiry_s| {
+        let min_expiry = Duration::from_secs(min_expiry_s);
+        let rows = store.scan_attempts(&[], &[0xff; 33], usize::MAX, min_expiry).unwrap();
+        rows.iter().filter(|(_, value)| value.starts_with(&build_value(expiry_s, 0)[..7])).count()
+    };
+    assert_eq!([100, 101].map(|time_s| count_rows_expiring_at(time_s, 100)), [2000, 0]);
+    assert_eq!([150, 200, 201].map(|time_s| count_rows_expiring_at(time_s, 200)), [1000, 1000, 0]);
+}

@@ -143,3 +143,26 @@ fn attempts_from_between_the_copy_and_the_fence_are_transferred_also_after_a_res
         });
     }
 }
+
+#[test]
+fn node_that_restarts_in_a_flood_deletes_expired_attempts() {
+    // At this scale, 40 names a second keep the schedule of peer checks half full.
+    let table_scale = splitpass_node::TableScale::new(16 << 20, 1);
+    let mut config = SimulationConfig { table_scale, ..SimulationConfig::default() };
+    config.settings.guess_window_s = 120;
+    let simulation = &Simulation::with_config(1, config);
+    let guesser = Guesser::new(simulation.get_cluster(), simulation.create_client_driver());
+    // These outlast the test. The schedule has no room for them all.
+    store_attempts(simulation, 30_000, 1);
+    simulation.restart(get_name(1));
+    simulation.block_on(async {
+        for index in 0..12_000 {
+            let mut guess = guesser.prepare_guess(&format!("unknown-{index}"), "wrong");
+            send_guess(guess.as_mut().expect("the input is valid"), 1).await.ok();
+            simulation.sleep(SECOND / 50).await;
+        }
+    });
+    // An attempt lasts 150 s, and a sweep comes every 30 s.
+    let row_count = count_rows(simulation, get_name(1), Table::Attempts) - 30_000;
+    assert!((4000..9000).contains(&row_count), "{row_count}");
+}
