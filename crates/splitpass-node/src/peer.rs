@@ -58,7 +58,9 @@ impl PeerRequest {
                 _ => Interactive,
             },
             Self::Login(_) | Self::Write(_) => Interactive,
-            Self::Repair(Repair::Announce(_) | Repair::GetNewerRecord { .. }) => Interactive,
+            Self::Repair(Repair::Announce(_) | Repair::GetNewerRecord { .. } | Repair::GetLoad) => {
+                Interactive
+            }
             Self::Repair(Repair::ListRecords { .. }) => Download,
             Self::Repair(_) | Self::Shares(_) => Bulk,
             Self::Takeover(

@@ -6,6 +6,7 @@ mod download;
 mod follower;
 mod handover;
 mod replacement;
+mod scheduler;
 mod serve;
 mod sync;
 
@@ -85,6 +86,8 @@ pub enum PeerRequest {
     },
     /// As [`Self::Offer`], with three operators' attestation of the records.
     OfferAttested(#[borsh(deserialize_with = "read_records")] Vec<Record>, Certified<Attestation>),
+    /// Answered at once by [`PeerResponse::Load`].
+    GetLoad,
 }
 
 /// The answer to a [`PeerRequest`].
@@ -113,6 +116,11 @@ pub enum PeerResponse {
     Feed(FeedPage),
     /// The node's attestation of a page, and its operator's signature.
     Attestation(Attestation, OperatorSignature),
+    /// What a download must know to spare the node.
+    Load {
+        /// Whether clients' requests have to wait for a worker.
+        is_backlogged: bool,
+    },
 }
 
 /// Gauges over the partitions that a node serves, and its counters since it started.
@@ -146,7 +154,7 @@ pub struct RepairStatistics {
 
 pub(super) struct State {
     sync_limiter: sync::SyncLimiter,
-    scheduler: download::Scheduler,
+    scheduler: scheduler::Scheduler,
     /// Makes followers fetch one at a time, so that each skips what the last one adopted.
     fetch_lock: futures::lock::Mutex<()>,
     /// The monotonic time of the last [`PeerRequest::Offer`] that brought a record.
@@ -168,7 +176,7 @@ impl State {
     pub(super) fn load(_: &NodeParameters) -> Result<Self, StoreError> {
         Ok(Self {
             sync_limiter: Mutex::default(),
-            scheduler: download::Scheduler::default(),
+            scheduler: scheduler::Scheduler::default(),
             fetch_lock: futures::lock::Mutex::new(()),
             last_offer_time: Mutex::default(),
             feed_end_times: Mutex::default(),

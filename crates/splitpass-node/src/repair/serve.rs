@@ -1,6 +1,7 @@
 //! Answers to peers' repair requests.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use splitpass_crypto::Digest;
 use splitpass_protocol::message::Refusal;
@@ -90,6 +91,9 @@ pub(crate) async fn handle_peer_request(
             let attestation = Attestation::from_page(&page);
             let signature = node.get_keys().sign(&node.get_cluster(), &attestation);
             Ok(PeerResponse::Attestation(attestation, signature))
+        }
+        PeerRequest::GetLoad => {
+            Ok(PeerResponse::Load { is_backlogged: node.is_backlogged.load(Ordering::Relaxed) })
         }
         PeerRequest::ReadFeed { ranges, cursor } => {
             check_ranges(&ranges)?;

@@ -58,17 +58,51 @@ fn rebuild_within(fixture: &Fixture, timeout: Duration) -> RepairStatistics {
     get_statistics(fixture, 5)
 }
 
-#[test]
-fn all_sources_send_pages_at_once_and_attestations_replace_verification() {
-    let (fixture, _) = start_preloaded_cluster(24_000);
+/// Returns the numbers of pages that operators 1 to 4 send from now on.
+fn count_pages(fixture: &Fixture) -> Arc<[AtomicUsize; 4]> {
     let page_counts = Arc::new([(); 4].map(|()| AtomicUsize::new(0)));
     let counts = Arc::clone(&page_counts);
-    edit_responses(&fixture, move |sender, request, _| {
+    edit_responses(fixture, move |sender, request, _| {
         if matches!(request, repair::PeerRequest::ListRecords { .. }) {
             counts[usize::from(sender) - 1].fetch_add(1, Relaxed);
         }
     });
-    let statistics = rebuild_within(&fixture, 2 * SECOND);
+    page_counts
+}
+
+#[test]
+fn download_yields_to_a_backlog_at_either_end_and_to_a_growing_round_trip() {
+    let (fixture, _) = start_preloaded_cluster(40_000);
+    let page_counts = count_pages(&fixture);
+    fixture.get_node(get_name(1)).set_backlogged(true);
+    rebuild_within(&fixture, 5 * SECOND);
+    assert!(page_counts[0].load(Relaxed) <= 5, "{page_counts:?}");
+    fixture.get_node(get_name(1)).set_backlogged(false);
+
+    let measure_rate = |begin_congestion: &dyn Fn()| {
+        fixture.wipe(get_name(5));
+        fixture.start(get_name(5));
+        let count_fetched = || get_statistics(&fixture, 5).fetched_count;
+        assert!(fixture.block_on(fixture.wait_until(SECOND, || count_fetched() > 0)));
+        begin_congestion();
+        fixture.advance_time(2 * SECOND);
+        let previous_count = count_fetched();
+        fixture.advance_time(4 * SECOND);
+        (count_fetched() - previous_count) / 4
+    };
+    let rate = measure_rate(&|| fixture.get_node(get_name(5)).set_backlogged(true));
+    assert!((1000..3000).contains(&rate), "{rate}");
+    let (minimum_delay, maximum_delay) = (SECOND / 14, SECOND / 14);
+    let conditions = NetworkConditions { minimum_delay, maximum_delay, ..Default::default() };
+    let rate = measure_rate(&|| fixture.network.set_conditions(conditions));
+    assert!((1000..3000).contains(&rate), "{rate}");
+}
+
+#[test]
+fn all_sources_send_pages_at_once_and_attestations_replace_verification() {
+    let (fixture, _) = start_preloaded_cluster(24_000);
+    let page_counts = count_pages(&fixture);
+    let statistics = rebuild_within(&fixture, 3 * SECOND);
     assert_eq!((statistics.fetched_count, statistics.attested_count), (24_001, 24_001));
     assert!(page_counts.iter().all(|count| count.load(Relaxed) >= 10), "{page_counts:?}");
 }
