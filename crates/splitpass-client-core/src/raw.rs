@@ -5,7 +5,7 @@ use std::future::poll_fn;
 use splitpass_protocol::encoding::{DecodeError, decode, encode};
 use splitpass_protocol::message::{Reply, Request};
 use splitpass_protocol::transport::Hint;
-use splitpass_protocol::{AccountId, NodeId, OPERATOR_COUNT, OperatorIndex};
+use splitpass_protocol::{AccountId, NodeId, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 use crate::Client;
 use crate::delivery::timers::REQUEST_TIMEOUT;
@@ -38,7 +38,7 @@ impl Client {
         node: Option<NodeId>,
         request: &Request,
     ) -> Result<Reply, RequestError> {
-        self.send_to_nodes(&[operator], node, request).await.remove(0)
+        self.send_to_nodes(&[operator], node, request, 1).await.remove(0)
     }
 
     /// As [`Self::send_request`] to each of the distinct `operators`, with one batched key exchange.
@@ -48,7 +48,12 @@ impl Client {
         operators: &[OperatorIndex],
         request: &Request,
     ) -> Vec<Result<Reply, RequestError>> {
-        self.send_to_nodes(operators, None, request).await
+        self.send_to_nodes(operators, None, request, operators.len()).await
+    }
+
+    /// As [`Self::broadcast_request`] to all operators, but returns once three have served it.
+    pub async fn ask_quorum(&self, request: &Request) -> Vec<Result<Reply, RequestError>> {
+        self.send_to_nodes(&OperatorIndex::ALL, None, request, THRESHOLD).await
     }
 
     async fn send_to_nodes(
@@ -56,6 +61,7 @@ impl Client {
         operators: &[OperatorIndex],
         node: Option<NodeId>,
         request: &Request,
+        success_count: usize,
     ) -> Vec<Result<Reply, RequestError>> {
         let account = request.get_account().unwrap_or(AccountId([0; 32]));
         let mut operation = Operation::new(self, account);
@@ -83,7 +89,10 @@ impl Client {
                 }
                 None => break,
             }
-            if operators.iter().all(|operator| results[operator.to_offset()].is_some()) {
+            let replies = results.iter().flatten().flatten();
+            if results.iter().flatten().count() == operators.len()
+                || replies.filter(|reply| reply.result.is_ok()).count() >= success_count
+            {
                 break;
             }
             let get_deadline = |_: &Driver| operation.deadline;

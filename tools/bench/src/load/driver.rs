@@ -13,7 +13,7 @@ use splitpass_client_core::{
 use splitpass_crypto::ExchangeKey;
 use splitpass_history::{Action, Operation, OperatorSet, Outcome, PasswordId};
 use splitpass_protocol::cluster::Cluster;
-use splitpass_protocol::{AccountId, Nonce, OperatorIndex, THRESHOLD};
+use splitpass_protocol::{AccountId, Nonce};
 use splitpass_sim::guesser::{Guesser, SUBSETS, Verdict};
 use splitpass_sim::hooks::HookedPlatform;
 use splitpass_verifier::internal::OfflineVerifier;
@@ -303,12 +303,11 @@ impl Driver {
     /// Sends one start to all five operators, and returns whether three evaluated it in time.
     pub(super) async fn send_stuffing(&self, user: &User) -> bool {
         let stuffer = self.stuffers.choose(&mut rand::rng()).expect("stuffers is not empty");
-        let mut guess = (stuffer.prepare_guess(&user.get_username(), "stuffed password"))
+        let guess = (stuffer.prepare_guess(&user.get_username(), "stuffed password"))
             .expect("the username and the password are valid");
-        let replies = guess.request_evaluations(&OperatorIndex::ALL);
-        let replies =
-            tokio::time::timeout(self.stuffing_timeout, replies).await.unwrap_or_default();
-        replies.iter().flatten().count() >= THRESHOLD
+        tokio::time::timeout(self.stuffing_timeout, guess.request_quorum())
+            .await
+            .unwrap_or_default()
     }
 
     fn select_client(&self, stretching: Stretching) -> Client {

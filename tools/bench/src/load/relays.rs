@@ -1,11 +1,11 @@
 //! Stands for a load balancer that puts several relays behind one URL and passes TLS through.
 //!
-//! It follows the HAProxy configuration in `docs/guide/relay.md`. Each relay serves an equal, contiguous
-//! part of the ranges that clients name in the URL. A connection goes to the next relay if its own is down,
-//! has too many connections or refuses it. The client sees every later error, and any silence.
+//! Each relay serves an equal, contiguous part of the ranges that clients name in the URL. A connection
+//! goes to the next relay if its own fails its health checks, has too many connections or refuses it. The
+//! client sees every later error, and any silence. `docs/guide/relay.md` has these rules for HAProxy.
 
 use std::io;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, Once};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -14,11 +14,15 @@ use splitpass_protocol::transport::{
     RELAY_PATH, RELAY_RANGE_COUNT, RELAY_RANGE_PLACEHOLDER, RelayRequest,
 };
 use splitpass_sim::hooks::PlatformHooks;
+use tokio::time::{sleep, timeout};
 
-/// How often a relay that is down gets an empty request, and how long its response is awaited.
-const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// A relay that has requests and responds to none for this long is down, as after two failed checks.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+use super::Connections;
+use super::platform::create_platform;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A health check that takes longer shows a slow machine or network.
+const SLOW_CHECK_DURATION: Duration = Duration::from_millis(100);
+const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 /// The most connections with which a relay gets another, in percent of the mean.
 const BALANCE_FACTOR: usize = 125;
 /// How many further relays a refused connection tries.
@@ -35,13 +39,21 @@ pub(super) struct RelayBalancer {
     relays: Arc<[Relay]>,
     /// The relays from this index on serve only while all others are down.
     primary_count: usize,
+    /// The first request starts them, because they need its runtime.
+    start_checks: Arc<Once>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Health {
+    Down,
+    Slow,
+    Up,
 }
 
 struct Relay {
     url: String,
-    /// From when it counts as down, unless it responds.
-    down_time: Mutex<Option<Instant>>,
-    next_check_time: Mutex<Instant>,
+    /// The results of the last two health checks. The worse one counts.
+    checks: Mutex<[Health; 2]>,
     /// Each operation that uses the relay holds a clone.
     connection_token: Arc<()>,
 }
@@ -61,12 +73,15 @@ impl RelayBalancer {
     pub(super) fn new(urls: &[String], backup_urls: &[String]) -> Option<Self> {
         let create_relay = |url: &String| Relay {
             url: url.trim_end_matches('/').to_owned(),
-            down_time: Mutex::default(),
-            next_check_time: Mutex::new(Instant::now()),
+            checks: Mutex::new([Health::Up; 2]),
             connection_token: Arc::default(),
         };
         let relays: Arc<[_]> = urls.iter().chain(backup_urls).map(create_relay).collect();
-        (!urls.is_empty() && relays.len() > 1).then_some(Self { relays, primary_count: urls.len() })
+        (!urls.is_empty() && relays.len() > 1).then(|| Self {
+            relays,
+            primary_count: urls.len(),
+            start_checks: Arc::new(Once::new()),
+        })
     }
 
     /// Returns the relay's URL for the clients' configuration.
@@ -75,43 +90,78 @@ impl RelayBalancer {
     }
 
     /// Returns the index of the relay for a new connection, which the relays at `refused` have refused.
-    fn select_relay(&self, range: u8, refused: &[usize], now: Instant) -> Option<usize> {
+    fn select_relay(&self, range: u8, refused: &[usize]) -> Option<usize> {
         let (primaries, backups) = self.relays.split_at(self.primary_count);
-        let has_relay = |relays: &[Relay]| relays.iter().any(|it| it.is_up(now));
+        let has_relay = |relays: &[Relay]| relays.iter().any(|it| it.get_health() > Health::Down);
         let (offset, relays) = match !has_relay(primaries) && has_relay(backups) {
             true => (self.primary_count, backups),
             false => (0, primaries),
         };
+        // As with Envoy's panic threshold, slow relays serve if they are the majority.
+        let up_count = relays.iter().filter(|it| it.get_health() == Health::Up).count();
+        let min_health = if 2 * up_count >= relays.len() { Health::Up } else { Health::Slow };
         let count_connections = |(index, relay): (usize, &Relay)| {
-            (relay.is_up(now) && !refused.contains(&index))
+            (relay.get_health() >= min_health && !refused.contains(&index))
                 .then(|| Arc::strong_count(&relay.connection_token) - 1)
         };
         let loads: Vec<_> = (offset..).zip(relays).map(count_connections).collect();
         let index = offset + find_relay_with_room(&loads, draw_relay(range, relays.len()));
         (!refused.contains(&index)).then_some(index)
     }
+
+    /// Sends empty requests on one open connection, so that many generators add little load.
+    async fn check_relay(self, index: usize) {
+        let carriers = create_platform(Connections::Reused, 1).open_carriers();
+        let (primaries, relay) = (&self.relays[..self.primary_count], &self.relays[index]);
+        let body = RelayRequest { reply_count: 0, awaited_count: 0, packets: Vec::new() }.encode();
+        loop {
+            if index < self.primary_count || primaries.iter().all(|it| it.get_health() < Health::Up)
+            {
+                let (start_time, response) = (Instant::now(), relay.post(&*carriers, body.clone()));
+                let health = match timeout(CHECK_TIMEOUT, response).await {
+                    Ok(Ok(_)) if start_time.elapsed() <= SLOW_CHECK_DURATION => Health::Up,
+                    Ok(Ok(_)) => Health::Slow,
+                    _ => Health::Down,
+                };
+                let mut checks = relay.checks.lock();
+                *checks = [checks[1], health];
+            }
+            sleep(CHECK_INTERVAL).await;
+        }
+    }
 }
 
 impl Relay {
-    fn is_up(&self, now: Instant) -> bool {
-        self.down_time.lock().is_none_or(|time| now < time)
+    fn get_health(&self) -> Health {
+        let [previous, last] = *self.checks.lock();
+        previous.min(last)
+    }
+
+    fn post(
+        &self,
+        carriers: &dyn Carriers,
+        body: Vec<u8>,
+    ) -> PlatformFuture<Result<Vec<u8>, CarrierError>> {
+        carriers.post(&[&self.url, RELAY_PATH].concat(), body)
     }
 }
 
 impl BalancedCarriers {
     /// Keeps the operation's relay until that is down or fails a request.
     async fn post_to_range(self, range: u8, body: Vec<u8>) -> Result<Vec<u8>, CarrierError> {
-        self.spawn_health_checks(Instant::now());
-        let (relays, mut refused) = (&self.balancer.relays, Vec::new());
+        let (balancer, relays, mut refused) = (&self.balancer, &self.balancer.relays, Vec::new());
+        balancer.start_checks.call_once(|| {
+            (0..relays.len())
+                .for_each(|index| drop(tokio::spawn(balancer.clone().check_relay(index))));
+        });
         while refused.len() <= MAX_RETRY_COUNT {
-            let (now, index) = (Instant::now(), self.connection.lock().as_ref().map(|it| it.0));
-            let index = index.filter(|index| relays[*index].is_up(now));
-            let Some(index) = index.or_else(|| self.balancer.select_relay(range, &refused, now))
-            else {
+            let index = self.connection.lock().as_ref().map(|it| it.0);
+            let index = index.filter(|index| relays[*index].get_health() > Health::Down);
+            let Some(index) = index.or_else(|| balancer.select_relay(range, &refused)) else {
                 break;
             };
             *self.connection.lock() = Some((index, Arc::clone(&relays[index].connection_token)));
-            let response = self.post_to_relay(index, body.clone(), now).await;
+            let response = relays[index].post(&*self.inner, body.clone()).await;
             self.connection.lock().take_if(|it| response.is_err() && it.0 == index);
             if response.as_ref().err() != Some(&REFUSAL) {
                 return response;
@@ -119,32 +169,6 @@ impl BalancedCarriers {
             refused.push(index);
         }
         Err(REFUSAL.clone())
-    }
-
-    fn spawn_health_checks(&self, now: Instant) {
-        let relays = self.balancer.relays.iter().enumerate();
-        for (index, relay) in relays.filter(|(_, it)| !it.is_up(now)) {
-            let mut next_check_time = relay.next_check_time.lock();
-            if *next_check_time <= now {
-                *next_check_time = now + HEALTH_CHECK_INTERVAL;
-                let request =
-                    RelayRequest { reply_count: 0, awaited_count: 0, packets: Vec::new() };
-                let response = self.post_to_relay(index, request.encode(), now);
-                tokio::spawn(tokio::time::timeout(HEALTH_CHECK_INTERVAL, response));
-            }
-        }
-    }
-
-    fn post_to_relay(
-        &self,
-        index: usize,
-        body: Vec<u8>,
-        now: Instant,
-    ) -> PlatformFuture<Result<Vec<u8>, CarrierError>> {
-        let relays = Arc::clone(&self.balancer.relays);
-        relays[index].down_time.lock().get_or_insert(now + SILENCE_TIMEOUT);
-        let response = self.inner.post(&[&relays[index].url, RELAY_PATH].concat(), body);
-        Box::pin(async move { response.await.inspect(|_| *relays[index].down_time.lock() = None) })
     }
 }
 
@@ -224,16 +248,20 @@ mod tests {
     }
 
     #[test]
-    fn backup_serves_only_while_all_other_relays_are_down() {
+    fn slow_relays_serve_only_as_a_majority_and_backups_only_while_all_others_are_down() {
+        use Health::{Down, Slow, Up};
+
         let urls = ["a", "b", "backup"].map(str::to_owned);
-        let (balancer, now) = (RelayBalancer::new(&urls[..2], &urls[2..]).unwrap(), Instant::now());
-        let indices = [&[][..], &[0], &[0, 1]].map(|it| balancer.select_relay(0, it, now));
+        let balancer = RelayBalancer::new(&urls[..2], &urls[2..]).unwrap();
+        let indices = [&[][..], &[0], &[0, 1]].map(|it| balancer.select_relay(0, it));
         assert_eq!(indices, [Some(0), Some(1), None]);
-        let indices = [0, 1].map(|index| {
-            *balancer.relays[index].down_time.lock() = Some(now);
-            balancer.select_relay(0, &[], now)
+        let indices = [[Slow, Up], [Slow, Slow], [Down, Slow], [Down, Down]].map(|healths| {
+            for (relay, health) in balancer.relays.iter().zip(healths) {
+                *relay.checks.lock() = [health, Up];
+            }
+            balancer.select_relay(0, &[])
         });
-        assert_eq!(indices, [Some(1), Some(2)]);
+        assert_eq!(indices, [1, 0, 1, 2].map(Some));
     }
 
     #[tokio::test]
@@ -246,13 +274,15 @@ mod tests {
             format!("http://{}", socket.local_addr().unwrap())
         });
         let [_refusing_socket, socket] = sockets;
-        let listener = socket.listen(1).unwrap();
+        let listener = socket.listen(8).unwrap();
         tokio::spawn(async move {
-            let mut stream = listener.accept().await.unwrap().0;
-            assert_ne!(stream.read(&mut [0; 1024]).await.unwrap(), 0);
-            stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 2\r\n\r\nok").await.unwrap();
+            // A health check connects too.
+            while let Ok((mut stream, _)) = listener.accept().await {
+                assert_ne!(stream.read(&mut [0; 1024]).await.unwrap(), 0);
+                stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 2\r\n\r\nok").await.unwrap();
+            }
         });
-        let platform = crate::load::platform::create_platform(crate::load::Connections::Fresh, 8);
+        let platform = create_platform(Connections::Fresh, 8);
         let carriers =
             RelayBalancer::new(&urls, &[]).unwrap().wrap_carriers(platform.open_carriers());
         let response = carriers.post(&format!("{}/0{RELAY_PATH}", urls[0]), Vec::new()).await;

@@ -73,10 +73,11 @@ fn format_periods(records: &RunRecords) -> String {
     format_section("Logins", &columns, &rows)
         + "\nThe limit is two measured round trips to the third-nearest operator that is not paused, two \
            of the median node's syncs,\nthe hold time, and any round trips to a relay or the login service. Its quantiles are \
-           over the generators.\n"
+           over the generators and the emulated round trips to a relay.\n"
 }
 
-/// Returns each generator's least possible latency in `seconds`.
+/// Returns each generator's least possible latency in `seconds`, at each percentile of the emulated round
+/// trips to a relay.
 fn list_limits_ms(records: &RunRecords, seconds: &Range<usize>) -> Vec<(f64, ())> {
     let (run, period_ms) = (&records.run, records.convert_to_unix_ms(seconds));
     let sync_times = records.records.iter().map(|record| (compute_sync_ms(record, &period_ms), ()));
@@ -101,7 +102,7 @@ fn list_limits_ms(records: &RunRecords, seconds: &Range<usize>) -> Vec<(f64, ())
         });
         round_trips.sorted_by(f64::total_cmp).nth(THRESHOLD - 1)
     };
-    let compute_network_ms = |generator: &HostRecord| {
+    let compute_network_ms = |(generator, added_ms): (&HostRecord, f64)| {
         if let Some(instance_ms) = generator.get_round_trip_ms(Role::Login) {
             let instances = records.records.iter().filter(|record| record.host.role == Role::Login);
             let quorum_ms = instances.filter_map(compute_quorum_ms).min_by(f64::total_cmp)?;
@@ -116,11 +117,15 @@ fn list_limits_ms(records: &RunRecords, seconds: &Range<usize>) -> Vec<(f64, ())
         let quorum_ms = relays.filter_map(compute_quorum_ms).min_by(f64::total_cmp)?;
         let is_fresh = run.workload.connections == Connections::Fresh;
         let count = 2.0 + if is_fresh { HANDSHAKE_ROUND_TRIP_COUNT } else { 0.0 };
-        Some(count * (relay_ms + network.relay_round_trip_ms[0]) + 2.0 * quorum_ms)
+        Some(count * (relay_ms + added_ms) + 2.0 * quorum_ms)
     };
     let generators = records.records.iter().filter(|record| record.host.role == Role::Generator);
     let other_ms = 2.0 * sync_ms + f64::from(run.workload.hold_ms);
-    generators.filter_map(compute_network_ms).map(|time_ms| (time_ms + other_ms, ())).collect()
+    let [min_ms, max_ms] = network.relay_round_trip_ms;
+    let added_times_ms =
+        (0..=100).map(|percent| min_ms + (max_ms - min_ms) * f64::from(percent) / 100.0);
+    let clients = generators.cartesian_product(added_times_ms);
+    clients.filter_map(compute_network_ms).map(|time_ms| (time_ms + other_ms, ())).collect()
 }
 
 fn format_regions(records: &RunRecords) -> String {

@@ -87,6 +87,12 @@ impl Guess {
         operators.iter().zip(results).map(record_result).collect()
     }
 
+    /// Sends the start to all operators, and returns whether three have served it. It keeps no answer.
+    pub async fn request_quorum(&self) -> bool {
+        let results = self.guesser.client.ask_quorum(&Request::Start(self.request.clone())).await;
+        results.iter().flatten().filter(|reply| reply.result.is_ok()).count() >= THRESHOLD
+    }
+
     /// As [`Self::request_evaluations`], but reserves first and claims only if all `operators` have
     /// room, so that no budget goes to a guess that cannot complete.
     pub async fn request_reserved_evaluations(&mut self, operators: &[OperatorIndex]) {
