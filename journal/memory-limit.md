@@ -31,8 +31,8 @@ At 256 MiB and two workers the factor is 0.057.
 | Leases | 4,300 accounts a second | A password change waits longer. |
 | The queue | 1,870 jobs in each lane | The node sheds. |
 
-None frees a guess, because only the durable log counts them. Buffers for peers keep their fixed bounds of 64 to 128 MiB, since only
-authenticated operators fill them.
+None frees a guess, because only the durable log counts them. Buffers for peers shrink by the same factor, to no less than an eighth, which holds
+the largest message. At their full 64 to 128 MiB for each lane, one operator that read no response could have killed the node.
 
 ## Containers
 
@@ -45,3 +45,7 @@ process saw all of the host's. They now pass the request as `--worker-threads`.
 One node with a million accounts, two workers and `limits.memory_mib = 256` served 5,000 starts a second for 50 s, with 6% unknown names and
 300 ms between the rounds. Its resident size peaked at 142 MiB. The generator, which neither retries nor claims a reservation, gave up 241 of
 about 235,000 logins; their cause was not isolated. No run used a real control group, or filled all tables at once.
+
+`scripts/measure-overload memory` gave five nodes with 100,000 accounts 1,750 to 3,500 logins/s, 175 changes/s, session checks and 30 s of 7,000 unknown names a second,
+and paused one for 60 s. Their anonymous memory peaked at 100 to 114 MiB under that load, and at 153 during the preload. That was before the buffers for peers
+were scaled. The generators lagged by 26 s, so the load was lower and more uneven than stated. The kernel's socket buffers add up to 32 MiB.
