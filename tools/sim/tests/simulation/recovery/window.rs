@@ -6,15 +6,14 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::join_all;
-use splitpass_protocol::cluster::Settings;
 use splitpass_sim::NetworkConditions;
 
 use super::*;
 
-/// Starts a cluster with the default number of partitions, and round trips of 100 ms.
+/// Starts a cluster with 1,024 partitions, and round trips of 100 ms.
 fn start_wide_area_cluster(account_count: usize) -> Simulation {
     let mut config = SimulationConfig::default();
-    config.settings.partition_count = Settings::default().partition_count;
+    config.settings.partition_count = 1024;
     let simulation = Simulation::with_config(1, config);
     let usernames: Vec<_> = (0..account_count).map(|index| format!("user-{index}")).collect();
     simulation.block_on(join_all(usernames.iter().map(|it| register_account(&simulation, it))));
