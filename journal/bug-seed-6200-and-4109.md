@@ -16,7 +16,7 @@ Two logins with the device key were throttled after their timeouts of 3 s. The g
 | 11.46 | The abandoned reservations expire. Another operator has lost its power by the time that A claims. |
 
 **Fix.** A start that has to wait makes the node ask its peers about the reservations in its way, by the request that it uses for unfinished handshakes. Three signatures end a reservation.
-The node repeats the question in each round of 250 ms while the reservation lasts. Any command that exits with its result, and any page that navigates, left such reservations.
+The node repeats the question after 250 ms, and then with a backoff, while the reservation lasts. Any command that exits with its result, and any page that navigates, left such reservations.
 
 | Not built | Reason |
 |---|---|

@@ -309,7 +309,9 @@ fn finish_query(node: &Node, cluster: &Cluster, query: PeerQuery) {
     {
         node.login.counters.count_peer_confirmation();
     } else if query.holding == Holding::Reservation {
-        schedule(node, confirmation);
+        // The first repetition is in the next round. Retries can renew a reservation for long.
+        let due_time = node.environment.get_monotonic_time() + check.delay - FIRST_DELAY;
+        node.login.checks.insert(due_time, Check { delay: check.delay * 5 / 4, ..check });
     } else if signature_count + silent_count >= THRESHOLD {
         repeat_after_failure(node, confirmation);
     } else if !is_final {

@@ -116,3 +116,30 @@ fn known_issue_login_without_a_quorum_delays_one_with_a_quorum_by_less_than_3_s(
         assert!(duration < 3 * SECOND, "seed {seed}: the login with a quorum took {duration:?}");
     }
 }
+
+#[test]
+fn node_asks_its_peers_less_often_about_a_reservation_that_retries_renew() {
+    let fixture = Fixture::new(5);
+    fixture.add_attempts(OPEN_LIMIT - 1);
+    let [holder, waiter] = [(); 2].map(|()| {
+        let mut guess = fixture.prepare_guess("wrong");
+        guess.request.claim_reservation = false;
+        guess
+    });
+    let (attempt, question_count) = (holder.get_attempt(), Arc::new(Mutex::new(0)));
+    let count = Arc::clone(&question_count);
+    fixture.simulation.network.set_interceptor(move |network, call| {
+        let names_attempt = call.request.windows(attempt.0.len()).any(|it| it == attempt.0);
+        *count.lock() += usize::from(names_attempt && call.destination.operator == ALL[1]);
+        network.transmit(call)
+    });
+    let [holder, waiter] = [holder, waiter].map(|guess| Request::Start(guess.request));
+    fixture.send(ALL[0], &holder).expect("one entry is free");
+    assert_eq!(fixture.send(ALL[0], &waiter), Err(Refusal::Busy));
+    for _ in 0..10 {
+        fixture.sleep(2 * SECOND);
+        fixture.send(ALL[0], &holder).expect("the reservation is renewed");
+    }
+    let question_count = *question_count.lock();
+    assert!((2..=12).contains(&question_count), "the node asked {question_count} times in 20 s");
+}
