@@ -65,6 +65,7 @@ it("adopts a new node and new actions while it is idle, and keeps them across a 
     return settings_updates.length === 1 && cluster.includes(address);
   });
   const policy = (await fetchCluster()).headers.get("content-security-policy") ?? "";
+  assert.equal((await fetchCluster()).headers.get("content-encoding"), "gzip");
   const origins = /connect-src ([^;]*)/.exec(policy)?.[1]?.split(" ") ?? [];
   assert.equal(origins.length, 7);
   assert.ok(origins.includes(`https://${address}`), policy);

@@ -45,7 +45,7 @@ impl Assets {
     }
 }
 
-fn accepts_encoding(headers: &HeaderMap, encoding: &str) -> bool {
+pub fn accepts_encoding(headers: &HeaderMap, encoding: &str) -> bool {
     let values = headers.get_all(ACCEPT_ENCODING).into_iter().filter_map(|it| it.to_str().ok());
     values.flat_map(|value| value.split(',')).any(|entry| {
         let (name, parameter) = entry.split_once(';').unwrap_or((entry, ""));

@@ -1,5 +1,6 @@
 //! The page's document, `cluster.json`, and the security headers that depend on it.
 
+use std::io::Read as _;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -7,14 +8,17 @@ use anyhow::Context as _;
 use arc_swap::ArcSwap;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use flate2::Compression;
+use flate2::read::GzEncoder;
 use http::header::{self, HeaderName};
+use http::request::Parts;
 use http::{HeaderMap, HeaderValue};
 use itertools::Itertools as _;
 use serde_json::{Value, json};
 use splitpass_protocol::THRESHOLD;
 use url::{Host, Url};
 
-use super::assets::IMMUTABLE;
+use super::assets::{IMMUTABLE, accepts_encoding};
 use crate::accounts::ClusterFile;
 use crate::config::{Config, read_text_file};
 use crate::pages::Page;
@@ -33,6 +37,8 @@ pub struct Documents {
 struct ClusterView {
     file: Arc<ClusterFile>,
     json: Bytes,
+    /// With 1,000 nodes, the file has 280 KB and this has under 20.
+    gzipped_json: Bytes,
     query: String,
     policy: HeaderValue,
     /// The document before and after the page's data.
@@ -55,10 +61,16 @@ impl Documents {
     }
 
     /// The URL in the page names the contents, so a browser fetches each version once.
-    pub fn serve_cluster(&self, service: &Service, query: Option<&str>) -> Response {
-        let view = self.get_view(service);
+    pub fn serve_cluster(&self, service: &Service, head: &Parts) -> Response {
+        let (view, query) = (self.get_view(service), head.uri.query());
         let caching = (query == Some(&view.query)).then_some([(header::CACHE_CONTROL, IMMUTABLE)]);
-        ([(header::CONTENT_TYPE, "application/json")], caching, view.json.clone()).into_response()
+        let headers =
+            [(header::CONTENT_TYPE, "application/json"), (header::VARY, "accept-encoding")];
+        let (encoding, body) = match accepts_encoding(&head.headers, "gzip") {
+            true => (Some([(header::CONTENT_ENCODING, "gzip")]), &view.gzipped_json),
+            false => (None, &view.json),
+        };
+        (headers, caching, encoding, body.clone()).into_response()
     }
 
     /// For a response that a browser may render or run. A worker has the policy of its script.
@@ -106,11 +118,16 @@ impl ClusterView {
             let half = half.replace("CLUSTER_URL", &format!("/cluster.json?{query}"));
             half.replace("OPERATOR_SOURCES", &sources)
         };
+        let json = document.to_string();
+        let mut gzipped_json = Vec::new();
+        (GzEncoder::new(json.as_bytes(), Compression::default()).read_to_end(&mut gzipped_json))
+            .expect("a slice can be read");
         let (start, end) = template.split_once("PAGE_DATA").expect("`Documents::read` checks it");
         Self {
             halves: (fill_in(start), fill_in(end)),
             policy: policy.try_into().expect("each source is ASCII"),
-            json: file.json.clone().into(),
+            json: json.into(),
+            gzipped_json: gzipped_json.into(),
             query,
             file,
         }
