@@ -36,3 +36,8 @@ pub(crate) fn count_copied_record(node: &Node, record: &Record) -> Result<(), St
 pub(crate) fn is_ready(node: &Node) -> bool {
     node.is_ready()
 }
+
+/// For `ownership`: a peer tells the destination of a move whether a copy from it would add to a lag.
+pub(crate) fn is_lagging(node: &Node) -> bool {
+    node.get_load_history().lag_s > 0
+}

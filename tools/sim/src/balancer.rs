@@ -20,7 +20,7 @@ use crate::{Host, NodeName, ProcessId, Simulation};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 /// The utilization of a node of normal speed that serves all partitions.
-const FULL_UTILIZATION: f32 = 0.8;
+const FULL_UTILIZATION: f32 = 0.6;
 const DISK: DiskUsage = DiskUsage { database_bytes: 1 << 20, available_bytes: 1 << 40 };
 
 /// Gives every running node its samples. Work takes no time, so a slow node only reports that it is.

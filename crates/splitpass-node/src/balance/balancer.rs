@@ -104,7 +104,9 @@ impl Balancer {
             }
             let node = self.get_address(it.destination);
             let survey = administrator.survey_move(node, it.source, &it.partitions).await;
-            it.check_survey(survey.ok_or(Obstacle::Disputed)?, &self.policy)
+            let report = self.reports.iter().find(|report| report.node == it.source);
+            let lag_s = report.map_or(0, |report| report.load.lag_s);
+            it.check_survey(survey.ok_or(Obstacle::Disputed)?, lag_s, &self.policy)
         }));
         for (result, planned) in results.await.into_iter().zip(&moves) {
             match result {

@@ -15,6 +15,8 @@ const MAX_DROPPED_FRACTION: f32 = 0.01;
 const MAX_UTILIZATION: f32 = 0.9;
 /// Each sample contributes this share to the averages.
 const AVERAGE_WEIGHT: f32 = 0.3;
+/// The same for the long average of the utilization.
+const LONG_AVERAGE_WEIGHT: f32 = 0.05;
 
 /// What a node's driver has measured since the last sample.
 #[derive(Clone, Copy, Debug, Default)]
@@ -32,7 +34,8 @@ pub struct LoadSample {
 /// A summary of the samples. All durations end at the last one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct LoadHistory {
-    /// For how long samples have lagged, with gaps of at most 5 s. It is 0 after a longer gap.
+    /// For how long samples have lagged, with gaps of at most 5 s. It is 0 after a longer gap, and
+    /// during a takeover, which may be the cause.
     pub lag_s: u32,
     /// The time since the last lagging sample, the node's start or a pause.
     pub health_s: u32,
@@ -40,7 +43,7 @@ pub struct LoadHistory {
     pub connection_s: u32,
     /// The time since it began or ceased to serve a partition.
     pub stability_s: u32,
-    /// The average of [`LoadSample::utilization`].
+    /// The higher of the averages of [`LoadSample::utilization`] over about 3 and 20 s.
     pub utilization: f32,
     /// The average fraction of the packets that were dropped.
     pub dropped_fraction: f32,
@@ -57,13 +60,23 @@ pub(crate) struct LoadMonitor {
     connection_start: Duration,
     stability_start: Duration,
     served_partition_count: usize,
+    utilization: f32,
+    long_utilization: f32,
+}
+
+/// What the node does at the time of a sample.
+#[derive(Clone, Copy)]
+pub(super) struct Activity {
+    pub(super) served_partition_count: usize,
+    pub(super) is_connected: bool,
+    pub(super) is_taking_over: bool,
 }
 
 impl LoadMonitor {
     pub(super) fn add_sample(
         &mut self,
         sample: LoadSample,
-        (served_partition_count, is_connected): (usize, bool),
+        Activity { served_partition_count, is_connected, is_taking_over }: Activity,
         now: Duration,
     ) {
         if self.sample_time.replace(now).is_none_or(|time| now > time + MAX_GAP) {
@@ -79,13 +92,15 @@ impl LoadMonitor {
         }
         let packet_count = sample.served_count + sample.dropped_count;
         let dropped_fraction = sample.dropped_count as f32 / packet_count.max(1) as f32;
-        self.lag_times = self.lag_times.filter(|(_, last)| now <= *last + MAX_GAP);
+        self.lag_times =
+            self.lag_times.filter(|(_, last)| now <= *last + MAX_GAP && !is_taking_over);
         let update_average =
             |average: f32, value: f32| average + AVERAGE_WEIGHT * (value - average);
-        let utilization = update_average(self.history.utilization, sample.utilization);
+        self.utilization = update_average(self.utilization, sample.utilization);
+        self.long_utilization += LONG_AVERAGE_WEIGHT * (sample.utilization - self.long_utilization);
         if dropped_fraction > MAX_DROPPED_FRACTION
             || sample.queueing_delay > MAX_QUEUEING_DELAY
-            || utilization > MAX_UTILIZATION
+            || self.utilization > MAX_UTILIZATION
         {
             self.lag_times = Some((self.lag_times.map_or(now, |(first, _)| first), now));
             self.health_start = now;
@@ -96,7 +111,7 @@ impl LoadMonitor {
             health_s: count_seconds(now - self.health_start),
             connection_s: count_seconds(now - self.connection_start),
             stability_s: count_seconds(now - self.stability_start),
-            utilization,
+            utilization: self.utilization.max(self.long_utilization),
             dropped_fraction: update_average(self.history.dropped_fraction, dropped_fraction),
         };
     }
@@ -122,7 +137,12 @@ mod tests {
             let dropped_count = if is_lagging(second) { 100 } else { 0 };
             now = Duration::from_secs(second);
             let sample = LoadSample { served_count: 900, dropped_count, ..LoadSample::default() };
-            monitor.add_sample(sample, (1, true), now);
+            let activity = Activity {
+                served_partition_count: 1,
+                is_connected: true,
+                is_taking_over: second >= 1000,
+            };
+            monitor.add_sample(sample, activity, now);
         }
         monitor.get_history(now)
     }
@@ -133,6 +153,12 @@ mod tests {
         assert_eq!(record_samples(0..=40, |second| second % 8 == 0).lag_s, 0);
         let history = record_samples(0..=50, |second| second <= 40);
         assert_eq!((history.lag_s, history.health_s, history.connection_s), (0, 10, 50));
+    }
+
+    #[test]
+    fn shedding_during_a_takeover_ends_the_health_but_is_no_lag() {
+        let history = record_samples(990..1100, |_| true);
+        assert_eq!((history.lag_s, history.health_s), (0, 0));
     }
 
     #[test]

@@ -6,7 +6,7 @@ use std::fmt;
 use splitpass_protocol::cluster::{Cluster, Operator, Placement, ShardRange};
 use splitpass_protocol::{NodeId, OperatorIndex, Partition};
 
-use super::{MoveSurvey, NodeReport};
+use super::{LoadHistory, MoveSurvey, NodeReport};
 use crate::ownership::PartitionRange;
 
 /// A node's load reflects its partitions after this long.
@@ -15,9 +15,17 @@ const MIN_STABILITY_S: u32 = 5;
 const RETAINED_LOAD: f32 = 0.7;
 /// Every destination gains the source's peers, and adds a range to the placement.
 const MAX_DESTINATION_COUNT: usize = 5;
-/// While a destination copies, it forwards the requests. So one step adds at most the mean node's
-/// partitions divided by this.
-const STEP_DIVISOR: usize = 4;
+/// While a destination copies, it also forwards the requests, which costs more than serving them. So a
+/// step fills only this fraction of its room, and the next step depends on how it has coped.
+const STEP_FRACTION: f32 = 0.125;
+/// The least and the greatest step, as fractions of the mean node's partitions.
+const STEP_BOUNDS: [f32; 2] = [1.0 / 32.0, 0.25];
+/// A lagging node is an outlier if a partition costs it this many times the median.
+const OUTLIER_FACTOR: f32 = 2.5;
+/// Any other must lag this many times longer. On busy hosts, most nodes shed for a minute now and then.
+const MILD_LAG_FACTOR: u32 = 4;
+/// A node that drops this fraction of its packets takes its next step without waiting for the last.
+const SEVERE_DROPPED_FRACTION: f32 = 0.25;
 /// A node that has given up partitions helps another after [`Policy::health_s`] divided by this.
 const RELIEVED_HEALTH_DIVISOR: u32 = 10;
 /// Partitions return up to this utilization even from a less busy node.
@@ -100,6 +108,9 @@ pub enum Obstacle {
     /// See [`MoveSurvey::silence_s`].
     #[error("fewer than three other operators serve them with this release and cluster.json")]
     TooFewPeers,
+    /// See [`MoveSurvey::has_healthy_sources`].
+    #[error("the other operators' nodes are too busy to be copied from")]
+    BusySources,
     /// See [`Policy::silence_s`].
     #[error("three other operators have not missed it for long enough")]
     ShortSilence,
@@ -125,13 +136,13 @@ struct Planner<'a> {
     /// The medians over the nodes that serve partitions.
     partition_utilization: f32,
     partition_bytes: u64,
-    step_size: usize,
+    mean_partition_count: f32,
     plan: Plan,
 }
 
 impl Default for Policy {
     fn default() -> Self {
-        Self { lag_s: 30, silence_s: 300, health_s: 600, max_utilization: 0.85 }
+        Self { lag_s: 30, silence_s: 300, health_s: 600, max_utilization: 0.7 }
     }
 }
 
@@ -148,11 +159,11 @@ pub fn plan_moves(
 ) -> Plan {
     let mut planner = Planner::new(cluster, operator, reports, policy);
     let is_moving = reports.iter().any(|report| !report.awaited_ranges.is_empty());
-    let is_lagging = |it: &NodeReport| it.load.lag_s > 0 && it.load.lag_s < policy.lag_s;
+    let is_lagging = |it: &NodeReport| it.load.lag_s > 0 && !planner.is_slow(it);
     planner.plan.is_unsettled = is_moving
         || planner.reports.len() < reports.len()
         || reports.iter().any(|it| is_lagging(it) || it.load.stability_s < MIN_STABILITY_S);
-    let is_slow = |it: &&NodeReport| it.load.lag_s >= policy.lag_s;
+    let is_slow = |it: &&NodeReport| planner.is_slow(it);
     let mut slow_reports: Vec<_> = planner.reports.values().copied().filter(is_slow).collect();
     if is_moving && planner.entry.get_placement().is_none() {
         let nodes = slow_reports.iter().map(|it| it.node).chain(dead_nodes.iter().copied());
@@ -205,12 +216,20 @@ impl Plan {
 }
 
 impl Move {
-    /// Fails unless the destination's `survey` permits the move.
-    pub fn check_survey(&self, survey: MoveSurvey, policy: &Policy) -> Result<(), Obstacle> {
+    /// Fails unless the destination's `survey` permits the move. The source has lagged for `lag_s`.
+    pub fn check_survey(
+        &self,
+        survey: MoveSurvey,
+        lag_s: u32,
+        policy: &Policy,
+    ) -> Result<(), Obstacle> {
+        // A range whose nodes are all slow has no other remedy.
+        let is_overdue = lag_s >= policy.lag_s.saturating_mul(MILD_LAG_FACTOR);
         let silence_s = survey.silence_s.ok_or(Obstacle::TooFewPeers)?;
         match (self.reason == Reason::Dead, survey.is_source_reachable) {
             (true, true) | (false, false) => Err(Obstacle::Disputed),
             (true, false) if silence_s < policy.silence_s => Err(Obstacle::ShortSilence),
+            _ if !survey.has_healthy_sources && !is_overdue => Err(Obstacle::BusySources),
             _ => Ok(()),
         }
     }
@@ -276,7 +295,7 @@ impl<'a> Planner<'a> {
             placement: get_unexpired_placement(cluster, entry, &plan),
             partition_utilization: compute_median(|it| it.load.utilization),
             partition_bytes: compute_median(|it| it.disk.database_bytes as f32) as u64,
-            step_size: (partition_count / assigned.len()).div_ceil(STEP_DIVISOR),
+            mean_partition_count: partition_count as f32 / assigned.len() as f32,
             assigned,
             served,
             plan,
@@ -319,9 +338,7 @@ impl<'a> Planner<'a> {
         partitions.retain(|it| self.served.values().all(|served| !served.contains(it)));
         self.remove_recent_losses(source, &mut partitions);
         let count = partitions.len();
-        if self.distribute_partitions(Reason::Dead, source, partitions, count) < count {
-            self.plan.obstacles.insert(source, Obstacle::NoRoom);
-        }
+        self.distribute_partitions(Reason::Dead, source, partitions, count);
     }
 
     fn remove_recent_losses(&mut self, source: NodeId, partitions: &mut Vec<Partition>) {
@@ -332,33 +349,41 @@ impl<'a> Planner<'a> {
         }
     }
 
+    fn is_slow(&self, report: &NodeReport) -> bool {
+        let LoadHistory { lag_s, utilization, dropped_fraction, .. } = report.load;
+        let served_count = self.served[&report.node].len() as f32 * (1.0 - dropped_fraction);
+        let is_outlier = utilization >= OUTLIER_FACTOR * self.partition_utilization * served_count;
+        lag_s >= self.policy.lag_s.saturating_mul(if is_outlier { 1 } else { MILD_LAG_FACTOR })
+    }
+
     /// The node keeps one partition, whose load shows when it is healthy again.
     fn relieve_slow_node(&mut self, report: &NodeReport) {
         let (source, load) = (report.node, report.load);
+        let (mut partitions, served) = (self.assigned[&source].clone(), &self.served[&source]);
+        let may_step = self.is_settled(report)
+            || load.dropped_fraction >= SEVERE_DROPPED_FRACTION
+                && load.stability_s >= MIN_STABILITY_S
+                && partitions.iter().all(|it| served.contains(it));
         // The lag must have continued after the last move.
-        if !self.is_settled(report) || load.health_s + MIN_STABILITY_S / 2 > load.stability_s {
+        if !may_step || load.health_s + MIN_STABILITY_S / 2 > load.stability_s {
             return;
         }
-        let mut partitions = self.assigned[&source].clone();
-        let owned_count = partitions.len();
-        let retained_count = owned_count as f32 * (1.0 - load.dropped_fraction) * RETAINED_LOAD;
+        let retained_count = served.len() as f32 * (1.0 - load.dropped_fraction) * RETAINED_LOAD;
         let count =
-            owned_count.saturating_sub((retained_count as usize).max(owned_count / 2).max(1));
+            partitions.len().saturating_sub((retained_count as usize).max(served.len() / 2).max(1));
         // Those that it took from other nodes go first.
         partitions.sort_by_key(|it| self.entry.get_base_shard_map().get_owner(*it) != source);
-        if self.distribute_partitions(Reason::Slow, source, partitions, count) == 0 && count > 0 {
-            self.plan.obstacles.insert(source, Obstacle::NoRoom);
-        }
+        self.distribute_partitions(Reason::Slow, source, partitions, count);
     }
 
-    /// Moves up to `count` of `partitions`, from the last, to the least busy nodes. Returns how many.
+    /// Moves up to `count` of `partitions`, from the last, to the least busy nodes.
     fn distribute_partitions(
         &mut self,
         reason: Reason,
         source: NodeId,
         mut partitions: Vec<Partition>,
         count: usize,
-    ) -> usize {
+    ) {
         let is_dead = reason == Reason::Dead;
         let mut candidates: Vec<_> = self.reports.values().copied().collect();
         candidates.retain(|report| {
@@ -378,7 +403,7 @@ impl<'a> Planner<'a> {
             candidates.into_iter().take(MAX_DESTINATION_COUNT).map(|it| (it, 0)).collect();
         for _ in 0..count {
             let open_shares = shares.iter_mut().filter(|(report, count)| {
-                (is_dead || self.get_added_count(report.node) + count < self.step_size)
+                self.get_added_count(report.node) + count < self.compute_step(report, is_dead)
                     && self.has_room(report, count + 1, self.policy.max_utilization)
             });
             match open_shares.min_by(|a, b| compare((a.0, a.1 + 1), (b.0, b.1 + 1))) {
@@ -390,7 +415,11 @@ impl<'a> Planner<'a> {
             let moved = partitions.split_off(partitions.len() - count);
             self.add_move(reason, source, report.node, moved);
         }
-        shares.iter().map(|(_, count)| count).sum()
+        // The siblings may only be busy with the last step.
+        let is_waiting = self.reports.values().any(|it| !self.is_settled(it));
+        if count > 0 && shares.iter().all(|(_, count)| *count == 0) && !is_waiting {
+            self.plan.obstacles.insert(source, Obstacle::NoRoom);
+        }
     }
 
     fn return_partitions(&mut self) {
@@ -412,7 +441,7 @@ impl<'a> Planner<'a> {
                     && self.served[&source].contains(&partition)
                     && self.placement.get_lost_node(partition).is_none()
                     && !self.plan.moves.iter().any(is_planned)
-                    && self.get_added_count(destination) + count < self.step_size
+                    && self.get_added_count(destination) + count < self.compute_step(report, false)
                     && self.has_room(report, count + 1, max_utilization)
                 {
                     by_source.entry(source).or_default().push(partition);
@@ -434,12 +463,20 @@ impl<'a> Planner<'a> {
                 .is_some_and(|it| it.iter().eq(&self.served[&report.node]))
     }
 
-    /// One lagging sample, as after a checkpoint, excludes a node only until the next.
+    /// Returns the most partitions that the node takes at once. A dead node's need no forwarding.
+    fn compute_step(&self, report: &NodeReport, is_dead: bool) -> usize {
+        let free_utilization = self.policy.max_utilization - report.load.utilization;
+        let room = free_utilization / self.estimate_partition_utilization(report);
+        let [min_count, max_count] = STEP_BOUNDS.map(|it| it * self.mean_partition_count);
+        let count = (room * STEP_FRACTION).clamp(min_count, max_count).ceil() as usize;
+        if is_dead { 2 * count } else { count }
+    }
+
     fn can_receive(&self, report: &NodeReport, min_health_s: u32) -> bool {
         report.is_ready
             && self.is_settled(report)
             && report.load.lag_s == 0
-            && report.load.health_s >= min_health_s.max(1)
+            && report.load.health_s >= min_health_s.max(self.policy.lag_s)
     }
 
     fn has_room(&self, report: &NodeReport, count: usize, max_utilization: f32) -> bool {
@@ -451,13 +488,17 @@ impl<'a> Planner<'a> {
 
     /// Returns the node's utilization with `count` partitions more than the plan has given it.
     fn predict_utilization(&self, report: &NodeReport, count: usize) -> f32 {
-        let owned_count = self.served[&report.node].len();
-        let partition_utilization = match owned_count {
+        let total_count =
+            self.served[&report.node].len() + self.get_added_count(report.node) + count;
+        self.estimate_partition_utilization(report) * total_count as f32
+    }
+
+    fn estimate_partition_utilization(&self, report: &NodeReport) -> f32 {
+        let utilization = match self.served[&report.node].len() {
             0 => self.partition_utilization,
-            _ => report.load.utilization / owned_count as f32,
+            count => report.load.utilization / count as f32,
         };
-        let total_count = owned_count + self.get_added_count(report.node) + count;
-        partition_utilization.max(MIN_PARTITION_UTILIZATION) * total_count as f32
+        utilization.max(MIN_PARTITION_UTILIZATION)
     }
 
     fn get_added_count(&self, node: NodeId) -> usize {

@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_protocol::cluster::{EntryVersion, ShardRange};
 use splitpass_protocol::{NodeId, THRESHOLD, Timestamp};
 
+use super::monitor::Activity;
 use super::{LoadHistory, LoadSample};
 use crate::Node;
 use crate::ownership::PartitionRange;
@@ -13,7 +14,7 @@ use crate::ownership::partitions::iter_partitions;
 use crate::takeover::succession;
 
 /// A slow node may miss a few heartbeats.
-const MAX_SIBLING_SILENCE: Duration = Duration::from_secs(8);
+const MAX_SIBLING_SILENCE: Duration = Duration::from_secs(20);
 
 /// One node's partitions, load and disk.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -30,7 +31,7 @@ pub struct NodeReport {
     pub served_ranges: Vec<PartitionRange>,
     /// The partitions that it has yet to take over from another node, and that node.
     pub awaited_ranges: Vec<ShardRange>,
-    /// The nodes in `awaited_ranges` that have not answered its heartbeats for 8 s.
+    /// The nodes in `awaited_ranges` that have not answered its heartbeats for 20 s.
     pub unreachable_nodes: Vec<NodeId>,
     /// Its load.
     pub load: LoadHistory,
@@ -55,8 +56,20 @@ impl Node {
             statistics.liveness[peer.to_offset()].reachable_node_count > 0
         };
         let is_connected = self.operator.iter_peers().filter(is_reachable).count() + 1 >= THRESHOLD;
-        let state = (self.list_served_partitions().len(), is_connected);
-        self.load_monitor.lock().add_sample(sample, state, self.environment.get_monotonic_time());
+        let activity = Activity {
+            served_partition_count: self.list_served_partitions().len(),
+            is_connected,
+            is_taking_over: statistics.served_partition_count < statistics.assigned_partition_count,
+        };
+        self.load_monitor.lock().add_sample(
+            sample,
+            activity,
+            self.environment.get_monotonic_time(),
+        );
+    }
+
+    pub(crate) fn get_load_history(&self) -> LoadHistory {
+        self.load_monitor.lock().get_history(self.environment.get_monotonic_time())
     }
 
     /// Returns the report for a balancer.
@@ -81,7 +94,7 @@ impl Node {
                 .filter(|id| self.measure_silence(self.operator, *id) >= MAX_SIBLING_SILENCE)
                 .collect(),
             awaited_ranges,
-            load: self.load_monitor.lock().get_history(self.environment.get_monotonic_time()),
+            load: self.get_load_history(),
             disk,
         }
     }

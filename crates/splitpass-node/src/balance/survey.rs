@@ -24,6 +24,8 @@ pub struct MoveSurvey {
     ///
     /// It is `None` unless three peers serve each, and have this node's version of its operator's entry.
     pub silence_s: Option<u32>,
+    /// Whether two of those peers do not lag, for every partition. Two liars can then veto nothing.
+    pub has_healthy_sources: bool,
 }
 
 impl Node {
@@ -60,20 +62,22 @@ impl Node {
 
         let mut silences: BTreeMap<_, _> = partitions.iter().map(|it| (it, Vec::new())).collect();
         for ((_, partitions), result) in groups.values().zip(results) {
-            if let Ok(PeerResponse::MoveInspection { version, silence_s }) = result
+            if let Ok(PeerResponse::MoveInspection { version, silence_s, is_lagging }) = result
                 && version == entry.get_version()
             {
                 for partition in partitions {
-                    silences.entry(partition).or_default().push(silence_s);
+                    silences.entry(partition).or_default().push((silence_s, is_lagging));
                 }
             }
         }
-        let select_third_longest = |mut silences: Vec<u32>| {
+        let select_third_longest = |mut silences: Vec<(u32, bool)>| {
             silences.sort_unstable();
-            silences.into_iter().nth_back(THRESHOLD - 1)
+            silences.into_iter().nth_back(THRESHOLD - 1).map(|(silence_s, _)| silence_s)
         };
         Ok(MoveSurvey {
             is_source_reachable: !matches!(source_result, Err(PeerError::Unreachable(_))),
+            has_healthy_sources: (silences.values())
+                .all(|peers| peers.iter().filter(|(_, is_lagging)| !is_lagging).count() >= 2),
             silence_s: silences.into_values().map(select_third_longest).min().flatten(),
         })
     }

@@ -79,6 +79,15 @@ impl Fixture {
         self.reports.iter_mut().for_each(|report| report.version = version);
     }
 
+    /// Runs rounds until the partitions of `dead_nodes` move no further.
+    fn replace_nodes(&mut self, dead_nodes: &[u16]) -> Vec<usize> {
+        let mut counts = self.run_round(dead_nodes);
+        while !self.plan_moves(dead_nodes).moves.is_empty() {
+            counts = self.run_round(dead_nodes);
+        }
+        counts
+    }
+
     fn run_round(&mut self, dead_nodes: &[u16]) -> Vec<usize> {
         let plan = self.plan_moves(dead_nodes);
         self.publish_plan(&plan);
@@ -88,18 +97,29 @@ impl Fixture {
 }
 
 #[test]
-fn a_slow_node_gives_up_half_in_each_step_and_keeps_one_partition() {
+fn a_slow_node_is_relieved_in_steps_that_shrink_with_the_room_and_keeps_one_partition() {
     let mut fixture = Fixture::new(6);
     fixture.get_report(1).load = LoadHistory { lag_s: 29, ..SLOW_LOAD };
     assert!(fixture.plan_moves(&[]).moves.is_empty());
     fixture.get_report(1).load = SLOW_LOAD;
-    assert_eq!(fixture.run_round(&[]), [50, 110, 110, 110, 110, 110]);
-    for expected_count in [25, 12, 6, 3, 1] {
+    fixture.get_report(2).load.utilization = 0.55;
+    assert_eq!(fixture.run_round(&[]), [56, 104, 110, 110, 110, 110]);
+    for expected_count in [28, 14, 7, 3, 1] {
         fixture.get_report(1).load = SLOW_LOAD;
         assert_eq!(fixture.run_round(&[])[0], expected_count);
     }
     fixture.get_report(1).load = SLOW_LOAD;
     assert_eq!(fixture.plan_moves(&[]).moves, []);
+}
+
+#[test]
+fn a_node_that_is_hardly_slower_than_its_siblings_must_lag_for_two_minutes() {
+    for (lag_s, expected) in [(119, true), (120, false)] {
+        let mut fixture = Fixture::new(3);
+        fixture.reports.iter_mut().for_each(|report| report.load.utilization = 0.5);
+        fixture.get_report(1).load = LoadHistory { lag_s, dropped_fraction: 0.12, ..SLOW_LOAD };
+        assert_eq!(fixture.plan_moves(&[]).moves.is_empty(), expected);
+    }
 }
 
 #[test]
@@ -112,8 +132,8 @@ fn a_lag_that_has_ended_with_the_last_move_causes_no_other() {
 #[test]
 fn no_move_starts_while_no_sibling_has_room() {
     let edits: [fn(&mut NodeReport); 7] = [
-        |report| report.load.utilization = 0.85,
-        |report| report.load = LoadHistory { lag_s: 3, health_s: 2, ..HEALTHY_LOAD },
+        |report| report.load.utilization = 0.7,
+        |report| report.load.health_s = 29,
         |report| report.load.stability_s = 1,
         |report| report.load = LoadHistory::default(),
         |report| report.is_ready = false,
@@ -125,12 +145,7 @@ fn no_move_starts_while_no_sibling_has_room() {
             let mut fixture = Fixture::new(3);
             fixture.get_report(1).load = SLOW_LOAD;
             fixture.reports[1..].iter_mut().for_each(edit);
-            let plan = fixture.plan_moves(dead_nodes);
-            assert_eq!(
-                (plan.moves.len(), plan.obstacles[&NodeId(1)]),
-                (0, Obstacle::NoRoom),
-                "{index}"
-            );
+            assert_eq!(fixture.plan_moves(dead_nodes).moves, [], "{index}");
         }
     }
 }
@@ -138,22 +153,22 @@ fn no_move_starts_while_no_sibling_has_room() {
 #[test]
 fn a_destination_takes_only_what_its_cpu_and_disk_hold() {
     let mut fixture = Fixture::new(3);
-    fixture.get_report(2).load.utilization = 0.8;
+    fixture.get_report(2).load.utilization = 0.68;
     // 1 GiB and a quarter of the database stay free, and a partition of 0.1 GiB counts 1.25 times.
     fixture.get_report(3).disk.available_bytes = 5000 << 20;
-    assert_eq!(fixture.run_round(&[1]), [83, 106, 111]);
+    assert_eq!(fixture.run_round(&[1]), [87, 102, 111]);
 }
 
 #[test]
 fn partitions_return_after_ten_healthy_minutes_unless_the_node_is_still_slow() {
     let mut fixture = Fixture::new(3);
     fixture.get_report(1).load = SLOW_LOAD;
-    assert_eq!(fixture.run_round(&[]), [50, 125, 125]);
+    assert_eq!(fixture.run_round(&[]), [80, 110, 110]);
     assert_eq!(fixture.plan_moves(&[]).moves, []);
     fixture.get_report(1).load = LoadHistory { health_s: 600, utilization: 0.7, ..HEALTHY_LOAD };
     assert_eq!(fixture.plan_moves(&[]).moves, []);
     fixture.complete_moves();
-    for expected_count in [75, 100] {
+    for expected_count in [92, 100] {
         fixture.get_report(1).load.health_s = 600;
         assert_eq!(fixture.run_round(&[])[0], expected_count);
     }
@@ -164,9 +179,9 @@ fn partitions_return_after_ten_healthy_minutes_unless_the_node_is_still_slow() {
 #[test]
 fn a_partition_is_taken_from_a_dead_node_once_per_guess_window() {
     let mut fixture = Fixture::new(5);
-    assert_eq!(fixture.run_round(&[1]), [0, 125, 125, 125, 125]);
+    assert_eq!(fixture.replace_nodes(&[1]), [0, 125, 125, 125, 125]);
     fixture.time_s += 3600;
-    assert_eq!(fixture.run_round(&[1, 2])[1], 25);
+    assert_eq!(fixture.replace_nodes(&[1, 2])[1], 25);
     let plan = fixture.plan_moves(&[1, 2]);
     assert_eq!((plan.moves.len(), plan.obstacles[&NodeId(2)]), (0, Obstacle::RecentLoss));
     fixture.complete_moves();
@@ -174,7 +189,7 @@ fn a_partition_is_taken_from_a_dead_node_once_per_guess_window() {
     assert_eq!(fixture.plan_moves(&[]).moves, []);
     fixture.time_s += 3600 + 90 + 61;
     fixture.complete_moves();
-    assert_eq!(fixture.run_round(&[1, 2])[1], 0);
+    assert_eq!(fixture.replace_nodes(&[1, 2])[1], 0);
 }
 
 #[test]
@@ -184,7 +199,7 @@ fn the_guess_window_begins_only_when_the_takeover_has_ended() {
     fixture.publish_plan(&plan);
     let report = fixture.get_report(2);
     report.awaited_ranges =
-        vec![ShardRange { first: Partition(0), last: Partition(99), node: NodeId(1) }];
+        vec![ShardRange { first: Partition(99), last: Partition(99), node: NodeId(1) }];
     report.time.0 += 7_200_000;
     let placement = fixture.plan_moves(&[1]).build_placement(&fixture.cluster, OPERATOR).unwrap();
     assert_eq!((placement.loss_time_s, placement.lost_ranges.len()), (1_007_200, 1));

@@ -57,6 +57,8 @@ pub enum PeerResponse {
         version: EntryVersion,
         /// For how long the source has answered no heartbeat.
         silence_s: u32,
+        /// Whether the receiver itself is overloaded.
+        is_lagging: bool,
     },
     /// The placements in the receiver's `cluster.json`, with the offered ones merged in.
     Placements(Vec<SignedUpdate<OperatorUpdate>>),

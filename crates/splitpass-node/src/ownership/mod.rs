@@ -116,6 +116,7 @@ fn inspect_move(
     Ok(PeerResponse::MoveInspection {
         version: cluster.get_operator(sender).get_version(),
         silence_s: node.measure_silence(sender, source).as_secs() as u32,
+        is_lagging: crate::upcalls::is_lagging(node),
     })
 }
 

@@ -138,7 +138,7 @@ impl Scenario {
             let names = self.list_operator_nodes(operator);
             let name = names[self.sample_range(0..names.len())];
             self.log_event(format!("{name:?} is slow"));
-            model.set_slowdown(name, 6.0);
+            model.set_slowdown(name, 8.0);
             self.sleep_randomly(5.0, 30.0).await;
             model.set_slowdown(name, 1.0);
         }

@@ -23,7 +23,7 @@ const PASSWORD: &str = "correct horse";
 const MINUTE: Duration = Duration::from_secs(60);
 /// Node 1 of each operator has the partitions 0 and 1, and a slow one gives up this one.
 const MOVED_PARTITION: Partition = Partition(1);
-const SLOWDOWN: f32 = 4.0;
+const SLOWDOWN: f32 = 5.0;
 
 struct Fixture {
     simulation: Simulation,
@@ -154,7 +154,12 @@ fn three_operators_serve_while_all_five_balance_at_once() {
             .network
             .set_conditions(NetworkConditions { maximum_delay, ..Default::default() });
         (1..=5).for_each(|it| fixture.model.set_slowdown(get_name(it), SLOWDOWN));
-        fixture.run_with_balancers(&[1, 2, 3, 4, 5], fixture.check_three_operators(90 * SECOND));
+        fixture.run_with_balancers(&[1, 2, 3, 4, 5], async {
+            // Each would copy from the other slow nodes.
+            fixture.simulation.sleep(119 * SECOND).await;
+            assert!(!(1..=5).any(|operator| fixture.has_placement(operator)));
+            fixture.check_three_operators(MINUTE).await;
+        });
         assert!((1..=5).all(|operator| fixture.is_served_by(operator, 2)), "seed {seed}");
     }
 }
