@@ -23,6 +23,9 @@ Each rule was disabled in turn, in `tools/sim/tests/simulation/balancing.rs`:
 | Three peers confirm a death | A node that only its own operator misses is replaced |
 | The destination has been connected for five minutes, and silence counts only while a sibling answers | A node is replaced after a pause of its operator |
 
+A review by a model that had not written it found a hole: only silence made the takeover wait, and a predecessor that has just restarted *refuses* for a second or two. It now
+waits unless the refusal says that the state is gone. The same review found that one busy account's waiting starts looked like a backlog of the whole sibling.
+
 ## First wrong guess: forwarding is harmless
 
 A new owner forwards requests to the previous one until it has the copy. They pass no admission there. Twenty processes on eight cores, with two nodes of one range
@@ -55,4 +58,4 @@ Not built: a pending state in the placement, in which clients stay with the old 
 
 - A move needs three serving peers. With one operator paused and two slow nodes in a range, it copies from the other slow node, or not at all.
 - A node that dies within the second of its last partition's move, and owns no other, is no longer watched by the peers. Its successor waits until an administrator removes it.
-- A node with a failing disk answers and does not lag, so nothing moves.
+- A node with a failing disk answers and does not lag, so nothing moves. If it fails during a move, that step waits for an administrator.

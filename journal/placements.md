@@ -43,4 +43,6 @@ place: Borsh decodes a `BTreeMap` with a stable sort and a bulk builder.
 - A client with an old document first goes to the old owner. Pages get a current one within seconds, but an application that logs in once a week always has an old one.
 - If two balancers send one partition to different nodes within the same second, and the loser has already claimed it, the winner's predecessor has never served.
   That takeover counts as a lost disk, without being listed as one.
+- An administrator's command signs the placement that it has fetched. `rotate activate` thus outranks one that a balancer publishes during the command, with its lost ranges, and a resharding drops those.
+- A liar that replaces its placement every second makes long-lived clients fetch a page every second. Five full placements leave one page of 16 for updates.
 - An operator has at most 480 moved and lost ranges, which is about 90 slow nodes.

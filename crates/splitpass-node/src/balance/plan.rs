@@ -59,8 +59,9 @@ pub struct Plan {
     pub obstacles: BTreeMap<NodeId, Obstacle>,
     /// Whether an earlier move is in progress, or a node may soon count as slow.
     pub is_unsettled: bool,
-    /// The Unix time of the reports.
-    time_s: u32,
+    /// The earliest and the latest Unix time in the reports. A wrong clock then frees no lost range.
+    min_time_s: u32,
+    max_time_s: u32,
     /// Whether a partition that the placement lists as lost has yet to be taken over.
     has_pending_loss: bool,
 }
@@ -188,7 +189,7 @@ impl Plan {
         let entry = cluster.get_operator(operator);
         let current = get_unexpired_placement(cluster, entry, self);
         let is_renewal_due = self.has_pending_loss
-            && self.time_s >= current.loss_time_s.saturating_add(LOSS_RENEWAL_S);
+            && self.max_time_s >= current.loss_time_s.saturating_add(LOSS_RENEWAL_S);
         if self.moves.is_empty() && !is_renewal_due {
             return None;
         }
@@ -210,7 +211,7 @@ impl Plan {
         Some(Placement {
             moved_ranges: build_ranges(moved),
             lost_ranges: build_ranges(lost_nodes),
-            loss_time_s: current.loss_time_s.max(if has_loss { self.time_s } else { 0 }),
+            loss_time_s: current.loss_time_s.max(if has_loss { self.max_time_s } else { 0 }),
         })
     }
 }
@@ -280,8 +281,10 @@ impl<'a> Planner<'a> {
         let is_pending = |range: &ShardRange| {
             range.iter_partitions().any(|it| placement.get_lost_node(it) == Some(range.node))
         };
+        let iter_times = || all_reports.iter().map(|it| (it.time.0 / 1000) as u32);
         let plan = Plan {
-            time_s: all_reports.iter().map(|it| (it.time.0 / 1000) as u32).min().unwrap_or(0),
+            min_time_s: iter_times().min().unwrap_or(0),
+            max_time_s: iter_times().max().unwrap_or(0),
             has_pending_loss: all_reports.iter().flat_map(|it| &it.awaited_ranges).any(is_pending),
             ..Plan::default()
         };
@@ -525,7 +528,7 @@ fn get_unexpired_placement(cluster: &Cluster, entry: &Operator, plan: &Plan) -> 
     let mut placement = entry.get_placement().unwrap_or_default();
     let lifetime_s = cluster.get_settings().get_attempt_lifetime().as_secs();
     let expiry_s = u64::from(placement.loss_time_s) + u64::from(LOSS_RENEWAL_S) + lifetime_s;
-    if !plan.has_pending_loss && u64::from(plan.time_s) > expiry_s {
+    if !plan.has_pending_loss && u64::from(plan.min_time_s) > expiry_s {
         placement.lost_ranges.clear();
     }
     placement

@@ -34,7 +34,7 @@ impl Node {
         let Some(partition) = partition.filter(|partition| !self.is_serving(*partition)) else {
             return self.serve_request(request).await;
         };
-        let cluster = self.get_cluster();
+        let (cluster, account) = (self.get_cluster(), request.get_account());
         let owner = cluster.get_owner(self.operator, partition);
         let holder = self.get_holder(&cluster, self.operator, partition);
         let (target, request) = if hop == Hop::Client && owner.id != self.id {
@@ -44,12 +44,12 @@ impl Node {
         } else {
             return self.serve_request(request).await;
         };
-        let acquire_permit = || {
+        let acquire_permit = |account| {
             let now = self.environment.get_monotonic_time();
-            self.forwarded_starts.acquire_permit(target.id, now).ok_or(Refusal::Overloaded)
+            self.forwarded_starts.acquire_permit(target.id, account, now).ok_or(Refusal::Overloaded)
         };
         let is_start = request.get_class() == PeerRequestClass::ForwardedStart;
-        let _permit = is_start.then(acquire_permit).transpose()?;
+        let _permit = account.filter(|_| is_start).map(acquire_permit).transpose()?;
         let result =
             Box::pin(self.call_node(self.operator, target, &request, FORWARD_TIMEOUT)).await;
         result.map_err(|error| match error {

@@ -91,7 +91,7 @@ async fn transfer_and_serve<F: Future<Output = Result<u32, PeerError>>>(
                     // The predecessor may itself have had copies left to fetch.
                     return (log.is_some() || !is_required()).then_some((Some(state), log, None));
                 }
-                Err(PeerError::Unreachable(_)) if is_required() => return None,
+                Err(error) if is_required() && !succession::is_state_lost(&error) => return None,
                 Err(_) => {}
             }
         }

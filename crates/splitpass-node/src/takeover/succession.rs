@@ -193,6 +193,12 @@ impl Predecessor {
     }
 }
 
+/// Returns whether `error` of [`Predecessor::fetch_operator_state`] shows that the predecessor no longer
+/// has the partition as it was last served. After any other, a repetition may succeed.
+pub(super) fn is_state_lost(error: &PeerError) -> bool {
+    matches!(error, PeerError::Refused(Refusal::StaleEpochs(_)) | PeerError::Invalid(_))
+}
+
 /// Answers [`PeerRequest::Succeed`].
 pub(super) fn export_operator_state(
     node: &Node,
@@ -208,10 +214,10 @@ pub(super) fn export_operator_state(
     }
     heartbeat::record_relayed_claims(node, &[signed])?;
     let guard = node.lock_partition(partition);
-    let served_epoch = guard.get_fenced_epoch().filter(|_| node.ownership.partitions.is_checked());
-    let served_epoch = served_epoch.ok_or_else(|| {
-        Refusal::NotReady(format!("partition {} is not as it was last served", partition.0))
-    })?;
+    let served_epoch = guard.get_fenced_epoch().ok_or(Refusal::StaleEpochs(guard.get_epochs()))?;
+    if !node.ownership.partitions.is_checked() {
+        return Err(Refusal::NotReady("the node has yet to check its store".to_owned()));
+    }
     let mut approvals = Vec::new();
     for (account, row) in scan_approvals(node, partition)? {
         let version = read_version(node, &account)?.map_or(0, |it| it.version);

@@ -391,3 +391,27 @@ fn random_scenarios_with_balancers_violate_no_promise() {
     let mut events = results.iter().flat_map(|result| &result.events);
     assert!(events.any(|event| event.contains("reason: Slow")));
 }
+
+/// A node that has just started is unchecked until its first heartbeats end, and refuses `Succeed`.
+#[test]
+fn a_predecessor_that_restarts_during_a_move_frees_no_guess() {
+    let fixture = Fixture::new(3);
+    let simulation = &fixture.simulation;
+    let guesser = Guesser::new(simulation.get_cluster(), simulation.create_client_driver());
+    let send_guess = async || {
+        let mut guess = guesser.prepare_guess(&fixture.username, "wrong").unwrap();
+        guess.request_evaluations(&[get_operator(1)]).await.remove(0)
+    };
+    simulation.block_on(async {
+        while send_guess().await.is_ok() {}
+        // One peer is silent toward it, so its first round of heartbeats lasts over a second.
+        drop_peer_requests(simulation, |sender, receiver, _| {
+            sender == get_name(1) && receiver.operator == get_operator(5)
+        });
+        simulation.restart(get_name(1));
+        fixture.publish_moves(&[1]);
+        fixture.wait_until(60 * SECOND, || fixture.is_served_by(1, 2)).await;
+        let result = send_guess().await;
+        assert!(matches!(result, Err(Refusal::Throttled { .. })), "{:?}", result.err());
+    });
+}
