@@ -4,6 +4,8 @@ use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::error::Error;
 use std::net::IpAddr;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -70,7 +72,11 @@ pub(crate) struct RequestLimits {
 
 type SharedClient = (Instant, Duration, Arc<HttpClient>);
 
-type HttpClient = Client<BoxCloneSyncService<Uri, Stream, BoxError>, Full<Bytes>>;
+struct HttpClient {
+    inner: Client<BoxCloneSyncService<Uri, Stream, BoxError>, Full<Bytes>>,
+    /// How many connections it has ever begun.
+    connection_count: Arc<AtomicUsize>,
+}
 
 impl Pool {
     pub fn new(source_address: Option<IpAddr>) -> Self {
@@ -82,10 +88,11 @@ impl Pool {
         let mut request = build_request(url, body).map_err(|error| describe_error(&*error))?;
         let authority = request.uri().authority().cloned();
         let shared_client = self.find_client(&authority);
-        let (latency, client) = (shared_client.clone())
-            .unwrap_or_else(|| (Duration::ZERO, Arc::new(self.create_client())));
+        let is_new = shared_client.is_none();
+        let (latency, client) =
+            shared_client.unwrap_or_else(|| (Duration::ZERO, Arc::new(self.create_client())));
         let (mut connection, send_time) = (capture_connection(&mut request), OnceLock::new());
-        let (start_time, response) = (Instant::now(), client.request(request));
+        let (start_time, response) = (Instant::now(), client.inner.request(request));
         let record_send_time = async {
             drop(connection.wait_for_connection_metadata().await);
             send_time.get_or_init(Instant::now);
@@ -114,10 +121,10 @@ impl Pool {
                 let (response_time, min_latency, _) = entry.get_mut();
                 (*response_time, *min_latency) = (now, latency.min(*min_latency));
             }
-            Entry::Vacant(entry) if shared_client.is_none() => {
+            Entry::Vacant(entry) if is_new || client.connection_count.load(Relaxed) == 1 => {
                 entry.insert((now, latency, client));
             }
-            // An evicted client may have more silent connections.
+            // Only one of this evicted client's connections has shown that it works.
             Entry::Vacant(_) => {}
         }
         Ok(body)
@@ -150,18 +157,21 @@ impl Pool {
     }
 
     fn create_client(&self) -> HttpClient {
-        let source = self.source_address;
+        let (source, connection_count) = (self.source_address, Arc::<AtomicUsize>::default());
+        let counter = Arc::clone(&connection_count);
         let connector = service_fn(move |uri: Uri| {
+            counter.fetch_add(1, Relaxed);
             let protocol = EXTRA_PROTOCOL.try_with(Clone::clone).unwrap_or_default();
             async move { timeout(CONNECT_TIMEOUT, connect(uri, &PROXIES, source, protocol)).await? }
         });
-        Client::builder(TokioExecutor::new())
+        let inner = Client::builder(TokioExecutor::new())
             .timer(TokioTimer::new())
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(IDLE_TIMEOUT)
             .http2_keep_alive_interval(KEEP_ALIVE_TIMEOUT)
             .http2_keep_alive_timeout(KEEP_ALIVE_TIMEOUT)
-            .build(BoxCloneSyncService::new(connector))
+            .build(BoxCloneSyncService::new(connector));
+        HttpClient { inner, connection_count }
     }
 }
 
@@ -362,6 +372,22 @@ mod tests {
             }
         };
         timeout(CONNECT_TIMEOUT, join(post_three_times, serve_one_connection)).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn only_connection_stays_in_the_pool_after_a_slow_response() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let (pool, mut streams) = fill_pool(&listener, &url, 1).await;
+        for delay in [2 * SERVER_SILENCE_TIMEOUT, Duration::ZERO] {
+            let answer_after_delay = async {
+                assert_ne!(streams[0].peek(&mut [0]).await.unwrap(), 0, "it was dropped");
+                tokio::time::sleep(delay).await;
+                answer_request(&mut streams[0], "/").await;
+            };
+            join(pool.post(&url, Vec::new(), 2), answer_after_delay).await.0.unwrap();
+            tokio::task::yield_now().await;
+        }
     }
 
     #[tokio::test]
