@@ -26,3 +26,15 @@ The relay read a limit of 256 MiB from a mock of the control group's files, so n
 TCP's buffers, which a control group also counts, added at most 21 MiB for both ends. Beside the open connections of the second and third floods, and after the last, 100 of 100 logins succeeded.
 
 Five operators that all send replies of 7 MiB can still make the relay hold 105 MiB, because each may have one.
+
+## A flood that this missed
+
+None of those floods made the relay send. A test with 4,096 connections that pipeline requests for `cluster.json` and read nothing found the kernel's buffers, which grow to megabytes each.
+`--memory-mib` now sets the limit without a control group, and the test adds the resident set and the sockets' queues. One run each, of a debug build:
+
+| Flood | Before: resident; sockets, MiB | Now | Change |
+|---|---|---|---|
+| Pipelined downloads | 96; **1,574** | 71; 24 | `TCP_NOTSENT_LOWAT` and a receive buffer of 16 KiB each |
+| Incomplete requests | 158; 0 | 121; 0 | The body's buffer is allocated once. |
+
+A small send buffer would bound more, but also the bytes in flight, and a document of 1 MB would take 20 round trips. So a client that first earns a large congestion window, and then stops acknowledging, can still hold that window.
