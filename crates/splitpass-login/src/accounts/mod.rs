@@ -66,7 +66,7 @@ impl State {
             cluster,
             legacy,
             mailer: Mailer::new(config, metrics)?,
-            account_finder: Batcher::new(database, lookups::LOOKUP_QUERY),
+            account_finder: Batcher::new(database, lookups::LOOKUP_QUERY).with_concurrency_limit(),
             session_finder: Batcher::new(database, sessions::FIND_QUERY),
             session_inserter: Batcher::new(database, logins::PLAIN_LOGIN_QUERY),
         })

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
+use super::concurrency_limit::ConcurrencyLimit;
 use super::{Database, DatabaseError, Result, Row, Value};
 
 const MAX_BATCH_SIZE: usize = 256;
@@ -15,6 +17,11 @@ const MAX_RUNNING_BATCH_COUNT: usize = 4;
 /// A statement costs PostgreSQL as much as about ten rows, so its calls wait up to this long for
 /// others. A call that follows a pause does not wait. See `journal/login-database.md`.
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(10);
+/// The interval is this multiple of a statement's latency, so a busy database gets fewer statements.
+const INTERVAL_FACTOR: u32 = 6;
+const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(50);
+/// One slow statement moves the mean latency by this fraction of its excess.
+const SMOOTHING_DIVISOR: u32 = 8;
 
 /// A query with at most one result row for each call.
 #[derive(Clone, Copy)]
@@ -29,7 +36,10 @@ pub struct BatchQuery {
 }
 
 /// Runs a [`BatchQuery`]. A batch starts after its last call, so no call reads older state.
-pub struct Batcher(mpsc::Sender<Call>);
+pub struct Batcher {
+    queue: mpsc::Sender<Call>,
+    limit: Option<ConcurrencyLimit>,
+}
 
 type Reply = oneshot::Sender<Result<Option<Row>>>;
 type Call = (Vec<Value>, Reply);
@@ -39,13 +49,25 @@ impl Batcher {
     pub fn new(database: &Database, query: BatchQuery) -> Self {
         let (sender, calls) = mpsc::channel(MAX_QUEUE_LENGTH);
         tokio::spawn(collect_batches(database.clone(), query, calls));
-        Self(sender)
+        Self { queue: sender, limit: None }
+    }
+
+    /// For a query that no login in progress needs. A slow database then refuses some of its calls.
+    pub fn with_concurrency_limit(self) -> Self {
+        Self { limit: Some(ConcurrencyLimit::default()), ..self }
     }
 
     /// Returns the row for `parameters`, after the commit. Never call it during a transaction.
     pub async fn run(&self, parameters: Vec<Value>) -> Result<Option<Row>> {
+        match &self.limit {
+            Some(limit) => limit.run(self.run_call(parameters)).await,
+            None => self.run_call(parameters).await,
+        }
+    }
+
+    async fn run_call(&self, parameters: Vec<Value>) -> Result<Option<Row>> {
         let (reply, result) = oneshot::channel();
-        self.0.try_send((parameters, reply)).map_err(|_| DatabaseError::Overloaded)?;
+        self.queue.try_send((parameters, reply)).map_err(|_| DatabaseError::Overloaded)?;
         result.await.map_err(|_| DatabaseError::Failed("the service is stopping".to_owned()))?
     }
 }
@@ -54,15 +76,24 @@ async fn collect_batches(database: Database, query: BatchQuery, mut queue: mpsc:
     // SQLite runs one batch at a time, so more would only be smaller.
     let permit_count = if database.is_postgresql() { MAX_RUNNING_BATCH_COUNT } else { 1 };
     let permits = Arc::new(Semaphore::new(permit_count));
+    let mean_latency = Arc::new(Mutex::new(Duration::ZERO));
     while let Ok(permit) = Arc::clone(&permits).acquire_owned().await {
         let mut calls = Vec::new();
         if queue.recv_many(&mut calls, MAX_BATCH_SIZE).await == 0 {
             return;
         }
-        let next_start_time = Instant::now() + MIN_BATCH_INTERVAL;
+        let interval =
+            (*mean_latency.lock() * INTERVAL_FACTOR).clamp(MIN_BATCH_INTERVAL, MAX_BATCH_INTERVAL);
+        let next_start_time = Instant::now() + interval;
         calls.retain(|(_, reply)| !reply.is_closed());
         if !calls.is_empty() {
-            tokio::spawn(serve_calls(database.clone(), query, calls, permit));
+            tokio::spawn(serve_calls(
+                database.clone(),
+                query,
+                calls,
+                permit,
+                Arc::clone(&mean_latency),
+            ));
         }
         if database.is_postgresql() && queue.len() < MAX_BATCH_SIZE {
             sleep_until(next_start_time).await;
@@ -75,10 +106,13 @@ async fn serve_calls(
     query: BatchQuery,
     mut calls: Vec<Call>,
     permit: OwnedSemaphorePermit,
+    mean_latency: Arc<Mutex<Duration>>,
 ) {
     calls.sort_by(|(first, _), (second, _)| first.cmp(second));
     let (inputs, replies): (Vec<_>, Vec<_>) = calls.into_iter().unzip();
+    let start_time = Instant::now();
     let result = database.run_batch(query, &inputs).await;
+    add_latency(&mut mean_latency.lock(), start_time.elapsed());
     drop(permit);
     match result {
         Ok(rows) => {
@@ -94,6 +128,10 @@ async fn serve_calls(
         }
         Err(error) => replies.into_iter().for_each(|reply| drop(reply.send(Err(error.clone())))),
     }
+}
+
+fn add_latency(mean: &mut Duration, latency: Duration) {
+    *mean = (*mean * (SMOOTHING_DIVISOR - 1) + latency.min(MAX_BATCH_INTERVAL)) / SMOOTHING_DIVISOR;
 }
 
 /// Returns whether `error` is about a row affected twice, invalid data, a constraint, a deadlock

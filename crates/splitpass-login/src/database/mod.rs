@@ -5,6 +5,7 @@
 //! the service's clock, and Booleans are the integers 0 and 1.
 
 mod batcher;
+mod concurrency_limit;
 mod migrations;
 mod migrator;
 mod postgresql;

@@ -18,8 +18,8 @@ use super::Server;
 use super::connections::serve_connection;
 use crate::threads::start_paced_thread;
 
-/// For each worker, which serves these within about a second.
-const QUEUE_LENGTH: usize = 768;
+/// For each worker, which serves these within about half a second.
+const QUEUE_LENGTH: usize = 384;
 const KERNEL_BACKLOG_PER_WORKER: usize = 256;
 /// In one pass through a worker's run queue.
 const HANDSHAKES_PER_PASS: usize = 2;

@@ -102,7 +102,7 @@ impl GrantQueries {
     pub fn new(database: &Database) -> Self {
         Self {
             find_code_session: Batcher::new(database, FIND_CODE_SESSION),
-            find_grant_session: Batcher::new(database, FIND_GRANT_SESSION),
+            find_grant_session: Batcher::new(database, FIND_GRANT_SESSION).with_concurrency_limit(),
             insert_grant: Batcher::new(database, INSERT_GRANT),
             rotate_token: Batcher::new(database, ROTATE_TOKEN),
         }
