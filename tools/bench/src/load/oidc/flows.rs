@@ -33,7 +33,7 @@ use crate::{AccountSet, Shard};
 const MAX_LOGIN_COUNT: usize = 100_000;
 
 /// An application's pool is bounded. Otherwise each waiting request would open a connection.
-const MAX_APPLICATION_REQUEST_COUNT: usize = 768;
+const MAX_APPLICATION_REQUEST_COUNT: usize = 1024;
 /// How long the service may take to start, or to recover from an earlier run's overload.
 const PREPARATION_TIMEOUT: Duration = Duration::from_secs(30);
 const CHECK_CONCURRENCY: usize = 128;
@@ -70,7 +70,9 @@ pub(super) struct Flows {
     selector: AccountSelector,
     pools: PoolFactory,
     application: Pool,
-    application_permits: Semaphore,
+    redemption_permits: Semaphore,
+    /// For refreshes and userinfo calls, whose backlog must delay no login.
+    call_permits: Semaphore,
     keys: KeySet,
     logins: Mutex<Vec<Arc<Login>>>,
 }
@@ -118,7 +120,8 @@ impl Flows {
             selector: AccountSelector::new(workload, shard),
             keys: KeySet::parse(&keys),
             logins: Mutex::default(),
-            application_permits: Semaphore::new(MAX_APPLICATION_REQUEST_COUNT),
+            redemption_permits: Semaphore::new(MAX_APPLICATION_REQUEST_COUNT),
+            call_permits: Semaphore::new(MAX_APPLICATION_REQUEST_COUNT),
             client_id,
             cluster,
             pools,
@@ -147,6 +150,7 @@ impl Flows {
             ("code_verifier", &verifier),
             ("redirect_uri", &self.redirect_uri),
         ];
+        let _permit = self.redemption_permits.acquire().await;
         let tokens = self.request_tokens(&form).await?;
         self.verify_id_token(&tokens, &subject, Some(&nonce))?;
         let read_token = |name: &str| tokens[name].as_str().unwrap_or_default().to_owned();
@@ -164,12 +168,13 @@ impl Flows {
     }
 
     pub(super) async fn refresh(&self) -> Result<()> {
-        let login = self.choose_login();
+        let (_permit, login) = (self.call_permits.acquire().await, self.choose_login());
         let form = [("grant_type", "refresh_token"), ("refresh_token", &login.refresh_token)];
         self.verify_id_token(&self.request_tokens(&form).await?, &login.subject, None)
     }
 
     pub(super) async fn fetch_userinfo(&self) -> Result<()> {
+        let _permit = self.call_permits.acquire().await;
         self.check_claims(&self.choose_login()).await
     }
 
@@ -184,7 +189,7 @@ impl Flows {
     async fn check_claims(&self, login: &Login) -> Result<()> {
         let request = Request::get(format!("{}/oidc/userinfo", self.origin))
             .header(AUTHORIZATION, format!("Bearer {}", login.access_token));
-        let claims = self.call_as_application(build_request(request, String::new())?).await?;
+        let claims = fetch_json(&self.application, build_request(request, String::new())?).await?;
         match claims["sub"] == login.subject && claims["email"] == format_address(&login.subject) {
             true => Ok(()),
             false => Err(anyhow!("the claims of {} are {claims}", login.subject).into()),
@@ -262,12 +267,7 @@ impl Flows {
             .header(AUTHORIZATION, &self.authorization_header)
             .header(CONTENT_TYPE, "application/x-www-form-urlencoded");
         let body = form_urlencoded::Serializer::new(String::new()).extend_pairs(form).finish();
-        self.call_as_application(build_request(request, body)?).await
-    }
-
-    async fn call_as_application(&self, request: Request<Full<Bytes>>) -> Result<Value> {
-        let _permit = self.application_permits.acquire().await;
-        fetch_json(&self.application, request).await
+        fetch_json(&self.application, build_request(request, body)?).await
     }
 
     fn verify_id_token(&self, tokens: &Value, subject: &str, nonce: Option<&str>) -> Result<()> {

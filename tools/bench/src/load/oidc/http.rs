@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
 use bytes::Bytes;
@@ -14,6 +14,7 @@ use http_body_util::{BodyExt as _, Full};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::rt::{TokioExecutor, TokioIo};
+use parking_lot::Mutex;
 use rand::seq::SliceRandom as _;
 use rustls::pki_types::{CertificateDer, pem::PemObject as _};
 use splitpass_client_core::{CarrierError, Carriers, PlatformFuture};
@@ -24,6 +25,8 @@ use super::socket::{ClosedBeforeWrite, Socket};
 
 /// After it, a connection tries the next instance.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long an instance is the last choice after a failed connection.
+const FAILURE_MEMORY: Duration = Duration::from_secs(1);
 const MAX_ATTEMPT_COUNT: u32 = 4;
 
 /// Creates the pools of browsers and applications.
@@ -36,12 +39,18 @@ pub(super) struct PoolFactory {
 #[derive(Clone)]
 pub(super) struct Pool(Client<HttpsConnector<Balancer>, Full<Bytes>>);
 
-/// Stands for the DNS records of the instances.
+/// Stands for a TCP load balancer that prefers the instance with the fewest connections.
 #[derive(Clone)]
 struct Balancer {
-    addresses: Arc<[SocketAddr]>,
+    instances: Arc<[Arc<Instance>]>,
     /// See [`Socket::checks_closure`].
     checks_closure: bool,
+}
+
+/// Each open [`Socket`] holds a reference, so their count is that of the connections.
+pub(super) struct Instance {
+    address: SocketAddr,
+    failure_time: Mutex<Option<Instant>>,
 }
 
 impl PoolFactory {
@@ -61,14 +70,18 @@ impl PoolFactory {
         tls.resumption = rustls::client::Resumption::disabled();
         let create_builder =
             || HttpsConnectorBuilder::new().with_tls_config(tls.clone()).https_or_http();
-        let balancer = Balancer { addresses: addresses.into(), checks_closure: false };
+        let create_balancer = |checks_closure| {
+            let create_instance =
+                |&address| Arc::new(Instance { address, failure_time: Mutex::default() });
+            Balancer { instances: addresses.iter().map(create_instance).collect(), checks_closure }
+        };
         Ok(Self {
             browser_connector: create_builder()
                 .enable_all_versions()
-                .wrap_connector(balancer.clone()),
+                .wrap_connector(create_balancer(false)),
             application_connector: create_builder()
                 .enable_http1()
-                .wrap_connector(Balancer { checks_closure: true, ..balancer }),
+                .wrap_connector(create_balancer(true)),
         })
     }
 
@@ -148,26 +161,33 @@ impl tower::Service<Uri> for Balancer {
     }
 
     fn call(&mut self, _: Uri) -> Self::Future {
-        let (mut addresses, checks_closure) = (self.addresses.to_vec(), self.checks_closure);
-        addresses.shuffle(&mut rand::rng());
+        let Self { instances, checks_closure } = self.clone();
+        let mut indices: Vec<_> = (0..instances.len()).collect();
+        indices.shuffle(&mut rand::rng());
+        indices.sort_by_cached_key(|index| {
+            let failure_time = *instances[*index].failure_time.lock();
+            let has_failed = failure_time.is_some_and(|time| time.elapsed() < FAILURE_MEMORY);
+            (has_failed, Arc::strong_count(&instances[*index]))
+        });
         // One instance can return, and the next one stop, between two attempts.
-        addresses.extend_from_within(..);
+        indices.extend_from_within(..);
         Box::pin(async move {
-            let last_address = addresses.pop().ok_or(std::io::ErrorKind::AddrNotAvailable)?;
-            let stream = 'connection: {
-                for address in addresses {
-                    let attempt =
-                        tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address));
-                    if let Ok(Ok(stream)) = attempt.await {
-                        break 'connection stream;
+            let last_index = indices.pop().ok_or(std::io::ErrorKind::AddrNotAvailable)?;
+            let (stream, _instance) = 'connection: {
+                for instance in indices.into_iter().map(|index| Arc::clone(&instances[index])) {
+                    let attempt = TcpStream::connect(instance.address);
+                    if let Ok(Ok(stream)) = tokio::time::timeout(CONNECT_TIMEOUT, attempt).await {
+                        break 'connection (stream, instance);
                     }
+                    *instance.failure_time.lock() = Some(Instant::now());
                 }
-                TcpStream::connect(last_address).await?
+                let instance = Arc::clone(&instances[last_index]);
+                (TcpStream::connect(instance.address).await?, instance)
             };
             stream.set_nodelay(true)?;
             // Closed connections would otherwise use up the generator's ports within seconds.
             stream.set_zero_linger()?;
-            Ok(TokioIo::new(Socket { stream, checks_closure }))
+            Ok(TokioIo::new(Socket { stream, checks_closure, _instance }))
         })
     }
 }

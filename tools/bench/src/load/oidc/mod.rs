@@ -85,7 +85,7 @@ pub(crate) struct ServiceArguments {
     /// The service's origin.
     #[arg(long, value_name = "URL", required_unless_present = "print_users")]
     pub(crate) origin: Option<String>,
-    /// Comma-separated instances, of which each connection takes one that answers [default: the origin's]
+    /// Comma-separated instances, of which each connection takes the least busy that answers [default: the origin's]
     #[arg(long, value_name = "IP:PORT", value_delimiter = ',')]
     pub(crate) address: Vec<SocketAddr>,
     /// Certificates to trust besides the system's, in PEM.
@@ -116,7 +116,9 @@ struct Run {
     flows: Arc<Flows>,
     start: Instant,
     timeout: Duration,
-    permits: Semaphore,
+    login_permits: Semaphore,
+    /// For refreshes and userinfo calls, whose backlog must drop no login.
+    call_permits: Semaphore,
     report: Mutex<Report>,
 }
 
@@ -185,7 +187,8 @@ impl Generator {
             flows: Arc::clone(&self.flows),
             start: Instant::now() + delay,
             timeout: Duration::from_millis(self.workload.timeout_ms.into()),
-            permits: Semaphore::new(self.permit_count),
+            login_permits: Semaphore::new(self.permit_count),
+            call_permits: Semaphore::new(self.permit_count / 2),
             report: Mutex::new(Report::new(self.workload.clone())),
         });
         let cpu_start = ProcessTime::try_now()?;
@@ -236,7 +239,9 @@ impl Run {
         let due = self.start + scheduled_time;
         let lag = Some(due.elapsed());
         let operation = async {
-            let _permit = self.permits.try_acquire().map_err(|_| Failure::Dropped)?;
+            let permits =
+                if kind == Kind::Login { &self.login_permits } else { &self.call_permits };
+            let _permit = permits.try_acquire().map_err(|_| Failure::Dropped)?;
             match kind {
                 Kind::Refresh => self.flows.refresh().await,
                 Kind::Userinfo => self.flows.fetch_userinfo().await,

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use hyper_util::client::legacy::connect::{Connected, Connection};
@@ -9,11 +10,14 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
+use super::http::Instance;
+
 pub(super) struct Socket {
     pub(super) stream: TcpStream,
     /// Only for HTTP/1.1. A pool such as curl's asks the kernel before it reuses a connection, where
     /// a busy runtime would learn of the close too late.
     pub(super) checks_closure: bool,
+    pub(super) _instance: Arc<Instance>,
 }
 
 #[derive(Debug, thiserror::Error)]
