@@ -3,7 +3,7 @@
 ## Problem
 
 The Node.js server took 20 ms for a login. The targets, with the built-in relay and a new TLS connection, are 0.8 ms with ES256 and 1.1 ms with RS256,
-0.2 ms for a refresh and 0.08 ms for a userinfo call. **Only the refresh meets its target on the machines at hand.**
+0.2 ms for a refresh and 0.08 ms for a userinfo call. **The refresh and the userinfo call meet their targets. A login does not on every machine.** The last section has the current design.
 
 ## Measurements
 
@@ -54,9 +54,8 @@ for applications, one write for the log's lines of 5 ms, and session checks with
 ## What stands in the way
 
 The profile is flat. What is left are round trips: the relay's two requests, HTTP/2's separate writes for its settings, and one query for each of four steps.
-Holding back the settings until the first response would save about 1.5%, and was not built.
 
-## The final code beside the prototype
+## That version beside the prototype
 
 Three alternating runs of 6 s on an idle machine whose host withheld no time, with the `release` profile. The service had four cores, and the prototype one saturated core.
 
@@ -70,3 +69,41 @@ Three alternating runs of 6 s on an idle machine whose host withheld no time, wi
 
 The prototype took 0.42 ms with ES256 on its own machine. So the machine explains a factor of 1.26, and most of the miss is the service's.
 With RS256, the prototype misses the target here too.
+
+## Paced workers, and fewer packets
+
+A second profile, of 1.28 ms at 800 logins a second on two cores, had the kernel at 35%, cryptography at 20%, HTTP/2 and hyper at 10%, the service's own code at 8%, tokio at 8% and rustls at 5%.
+Sleeps, wake-ups and the loopback's receiving side were 20 of the kernel's 35. A trace showed ten TCP writes, of which three were HTTP/2's first control frames.
+
+Each worker now has its own runtime, and wakes at most every 2 ms. A thread with an open transaction is exempt, since each of ten statements would otherwise extend its locks.
+Each row adds one change to the row above. Samples took 4 s.
+
+| Change | Three cores of a busy machine at 1,000/s, three runs | Median login, ms | Four of 32 idle cores at 2,000/s, one run |
+|---|---|---|---|
+| One work-stealing runtime | 1.12, 1.21, 1.09 | 43 | 1.37 |
+| A runtime for each worker | 1.05, 1.07, 1.01 | 42 | 1.32 |
+| One wake-up in 2 ms | 1.08, 0.93, 1.14 | 58 | 1.24 |
+| Delayed TCP acknowledgements | 1.06, 1.00, 0.87 | 57 | 1.23 |
+| **The control frames with the first response** | 0.92, 1.03, 0.93 | 59 | 1.13 |
+| 4 ms instead of 2, not chosen | 0.88, 0.92, 1.01 | 69 | |
+
+The total of 15 to 18% exceeds the noise, and no single step does. The 16 ms are paid only under load: in Chromium, a login took 681 and 635 ms cold with these changes, and 660 without.
+The last two changes are also for real networks, where each packet costs more than on loopback.
+
+Three alternating runs on four of 32 idle cores, before the overload limit was retuned. A star marks a run with refusals or timeouts, whose cost is included.
+
+| | Before | After |
+|---|---|---|
+| Login, ES256, at 3,200/s | 1.26, 1.16, 1.47\* | 1.18\*, 1.07, 1.21\* |
+| Login, RS256, at 2,000/s | 2.16\*, 2.01\*, 2.46\* | 2.04\*, 1.99\*, 2.26\* |
+| Refresh, at 14,000/s | 0.150, 0.139, 0.162 | 0.118, 0.108, 0.119 |
+| Userinfo, at 28,000/s | 0.091, 0.080, 0.088 | 0.070, 0.060, 0.078 |
+
+**The machine decides more than any change.** One saturated core of the busy machine took 0.65 to 1.14 ms for the same work within three minutes, old and new code alike. Eight cores at 6,000 a second,
+with all 32 busy, took 1.4 to 1.55. Neither machine has hardware counters, so I could not tell shared physical cores from cache lines that move between them.
+
+**Wrong guesses.** The same sleep in the work-stealing runtime gained 10% at 3 ms, against 23% with one worker. I also expected the lease to count only at the instance that issued a challenge;
+it already counted at the others, less the second by which clocks may differ.
+
+**What stands in the way.** An RSA signature alone takes 0.85 ms on the idle machine, so 1.1 ms is out of reach there. For ES256 the profile is flat, and the code runs with cold caches: five HTTP/2
+requests take about 0.1 ms in `h2`. Profile-guided optimization is the next thing to try.

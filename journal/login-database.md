@@ -5,7 +5,7 @@
 One PostgreSQL primary must carry 30,000 logins a second, so the goal is 0.2 ms of its CPU time for each. It must do so behind PgBouncer, under an administrator's
 defaults, and through a standby's absence or promotion. SQLite stays the default.
 
-**The goal was not reached on the machine at hand:** 0.25 ms at 6,000 logins a second, and 0.20 to 0.23 with `prepare=true`. The prototype, which had measured 0.11 ms on a
+**The first version missed that on a busy machine:** 0.25 ms at 6,000 logins a second, and 0.20 to 0.23 with `prepare=true`. The prototype, which had measured 0.11 ms on a
 quieter machine at 30,000 a second, took 0.18 in alternating runs here.
 
 ## Design
@@ -46,11 +46,34 @@ The final code, after 6 s of warm-up, beside the prototype's schema and three qu
 These figures omit a session's end. Its expiry costs 0.05 ms more, and the deletion of its grant was not measured. At 50 logins a second nothing is shared, and one costs 5 to 8 ms here, background work included.
 
 **What stands in the way.** At 6,000 a second, a third of the profile is B-tree descents and buffer lookups, and the parser is 2%. A login probes `accounts` four times and inserts into six indexes,
-two of them at random. Released databases have text ids of up to 255 bytes where the prototype has integers. The code's redemption could be one statement within the lease.
+two of them at random. Released databases have text ids of up to 255 bytes where the prototype has integers.
 
 **Prepared statements are off by default.** PgBouncer in transaction mode was documented to work. Without `max_prepared_statements` it would run one instance's statement under
 another's name, and the driver does not expose what would reveal a pooler. Functions would keep their plans behind any pooler, but would move the queries into migrations.
 With the default, 24,000 logins' queries through PgBouncer 1.18 in transaction mode had a p99 below 0.7 s.
+
+## One statement for a redemption, and direct connections
+
+A login's own code carries its challenge's nonce. Within the lease, the grant's insert checks the session itself, and the read before it is skipped. `direct=true` replaces `prepare=true`:
+a connection also keeps its settings, so a batch is one message and one response instead of three. Milliseconds of PostgreSQL's CPU time per whole login, with 20,000 accounts and one instance:
+
+| Variant | 600/s, busy machine | 6,000/s, 32 cores that ran nothing else |
+|---|---|---|
+| Four statements | 0.71, 0.68, 0.77 | 0.166, 0.155, 0.168 |
+| Four, prepared | 0.44, 0.40, 0.45 | |
+| Three | 0.65, 0.58, 0.64 | 0.164, 0.168, 0.152 |
+| **Three, `direct=true`** | 0.33, 0.51, 0.32 | 0.120, 0.126, 0.119 |
+
+At 2,000 a second the last two took 0.24 to 0.26 and 0.13 to 0.18. So the saved statement counts only while batches are small, as they are with many instances: the insert now does the probes that
+the read did. It also saves a login 7 ms. Inserting first for every code, and deleting the row if the operators are then unavailable, was rejected: an application's retry during that wait would end its grant.
+
+The first version took the short path for every code within a lease, and so no longer deleted a session's expired grants. An existing test showed it.
+
+## Many instances
+
+On separate machines, 40 instances sent 10,000 to 12,800 statements a second whatever the load, and PostgreSQL used 3.95 cores at 3,000 logins a second and 5.95 at 20,000. So a statement cost it
+about 0.33 ms there and the network's tunnel 0.1 more, against 0.1 ms for a login's rows. Each instance's interval of 10 ms had been tuned with one instance.
+The interval is now six times the mean latency of the query's statements, from 10 to 50 ms. A busy database so gets up to five times fewer statements, without a setting that names the number of instances.
 
 ## Shares
 
@@ -68,6 +91,7 @@ The deletion of expired rows rests as long as it works. One connection deleted 1
 
 `promotion_loses_no_acknowledged_session_logout_or_link` runs 16 users on two instances, stops the standby, crashes the primary a second later, and promotes the standby. It then compares every
 acknowledged session, logout and request for a link with the database. In one run, the first login succeeded 21 ms after the promotion. With `synchronous_commit = local` in the service's transactions it fails.
+One run with 400 users and about 300 rounds a second found all 4,539 sessions and logouts and 4,408 links, and served again after 22 ms.
 The tests of the first two rules, of the isolation level and of the shares also failed without them.
 
 A former primary that still runs answers reads until the first write has timed out, after 10 s. So whoever promotes must stop it first.
