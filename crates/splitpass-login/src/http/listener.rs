@@ -45,6 +45,7 @@ struct RefusalPolicy {
     first_late_time: Option<Instant>,
     /// When the queue was last in an overload.
     overload_time: Option<Instant>,
+    last_decision_time: Instant,
     next_refusal_time: Instant,
 }
 
@@ -138,10 +139,19 @@ async fn serve_queue(server: Arc<Server>, mut queue: mpsc::Receiver<Accepted>) {
 
 impl RefusalPolicy {
     fn new(now: Instant) -> Self {
-        Self { first_late_time: None, overload_time: None, next_refusal_time: now }
+        Self {
+            first_late_time: None,
+            overload_time: None,
+            last_decision_time: now,
+            next_refusal_time: now,
+        }
     }
 
     fn refuses(&mut self, accept_time: Instant, now: Instant) -> bool {
+        // After an idle period or a pause, a late connection begins a new burst.
+        if now - std::mem::replace(&mut self.last_decision_time, now) > BURST_DURATION {
+            self.first_late_time = None;
+        }
         if now - accept_time < MAX_QUEUEING_DELAY {
             self.first_late_time = None;
             return false;
