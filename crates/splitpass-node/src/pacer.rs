@@ -20,6 +20,8 @@ const PAUSE: Duration = Duration::from_millis(1);
 const BACKLOG_PAUSE: Duration = Duration::from_millis(20);
 /// The least time between the slices of any two tasks meanwhile, however many pages are in progress.
 const BACKLOG_SLICE_INTERVAL: Duration = Duration::from_millis(4);
+/// A task that is dropped keeps its turn, so a peer could otherwise postpone all bulk work without limit.
+const MAX_BACKLOG_PAUSE: Duration = Duration::from_millis(250);
 
 /// Counts a task's work. It does not read a clock, so that simulations stay deterministic.
 pub(crate) struct Pacer<'a> {
@@ -69,7 +71,8 @@ impl Node {
         let now = self.environment.get_monotonic_time();
         let resume_time = {
             let mut last_time = self.last_slice_time.lock();
-            *last_time = (*last_time + BACKLOG_SLICE_INTERVAL).max(now + BACKLOG_PAUSE);
+            *last_time = (*last_time + BACKLOG_SLICE_INTERVAL)
+                .clamp(now + BACKLOG_PAUSE, now + MAX_BACKLOG_PAUSE);
             *last_time
         };
         self.environment.sleep(resume_time - now).await;

@@ -18,6 +18,9 @@ use crate::Node;
 /// has had. Honest operators hold at most 5L together.
 const MAX_LENGTH_FACTOR: usize = 8;
 
+/// An import ends a batch, and releases the partition's lock, once its rows have this many entries.
+const BATCH_ENTRY_COUNT: usize = 256;
+
 /// One account's unconfirmed attempts, with remaining lifetimes, as a rebuilding node receives them.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct ExportedAttempts {
@@ -78,16 +81,25 @@ pub(crate) fn export_attempts(
 /// Adds an untrusted peer's attempts to this node's. The accounts are distinct and in one partition,
 /// which is not being served.
 pub(crate) fn import_attempts(node: &Node, attempts: Vec<ExportedAttempts>) -> Result<(), Refusal> {
+    let mut rows = attempts.into_iter().filter(ExportedAttempts::has_entries).peekable();
+    while let Some(first) = rows.peek() {
+        let _guard = node.lock_account(&first.account);
+        import_batch(node, &mut rows)?;
+    }
+    Ok(())
+}
+
+/// Imports some of `rows`. The caller holds the lock of their partition.
+fn import_batch(node: &Node, rows: impl Iterator<Item = ExportedAttempts>) -> Result<(), Refusal> {
     let cluster = node.get_cluster();
     let (limits, document) = (Limits::new(cluster.get_settings()), cluster.get_document());
     let max_guess_limit = document.iter_settings().map(|it| it.guess_limit).fold(0, u32::max);
     let max_length = MAX_LENGTH_FACTOR * max_guess_limit as usize;
-    let Some(first) = attempts.iter().find(|row| row.has_entries()) else { return Ok(()) };
-    let _guard = node.lock_account(&first.account);
     // A suspension that the peers have yet to confirm would age the imported entries.
     node.get_trusted_time()?;
     let (stamp, mut changed_logs) = (node.get_aging_stamp(), Vec::new());
-    for ExportedAttempts { account, entries } in attempts {
+    let (mut entry_count, mut checks) = (0, Vec::new());
+    for ExportedAttempts { account, entries } in rows {
         let (mut log, mut is_changed) = (AttemptLog::load(node, &account)?, false);
         let is_covered = |key, version| confirmation::is_covered(node, &account, key, version);
         for (imported, class) in apply_markers(entries, max_length, document.settings_updates.len())
@@ -101,15 +113,22 @@ pub(crate) fn import_attempts(node: &Node, attempts: Vec<ExportedAttempts>) -> R
             let is_new = previous.is_none_or(|previous| previous.key != entry.key);
             // The peer has already asked about older entries itself.
             if is_new && entry.get_age(&limits, stamp) <= super::CONFIRMED_LIFETIME {
-                peer_check::schedule(node, entry.key.to_confirmation(account));
+                checks.push(entry.key.to_confirmation(account));
             }
         }
+        entry_count += log.get_entries().len();
         if is_changed {
             log.truncate(max_length);
             changed_logs.push((account, log));
         }
+        if entry_count >= BATCH_ENTRY_COUNT {
+            break;
+        }
     }
-    Ok(AttemptLog::store_all(node, changed_logs)?)
+    AttemptLog::store_all(node, changed_logs)?;
+    // A check that finds no entry is dropped.
+    checks.into_iter().for_each(|confirmation| peer_check::schedule(node, confirmation));
+    Ok(())
 }
 
 /// Deletes those of the first `limit` rows in `accounts` that `is_selected` accepts. Their partition

@@ -150,7 +150,13 @@ fn intersect_attestations(
     attesters: &[&Peer],
     attestations: BTreeMap<OperatorIndex, Attestation>,
 ) -> Vec<Digest> {
-    for peer in attesters.iter().filter(|peer| !attestations.contains_key(&peer.operator)) {
+    // An attester that two others contradict lies, lags, or has other certificates.
+    let count_equal = |own| attestations.values().filter(|other| *other == own).count();
+    let has_majority = attestations.values().any(|attestation| count_equal(attestation) > 1);
+    let has_failed = |peer: &&&Peer| {
+        attestations.get(&peer.operator).is_none_or(|it| has_majority && count_equal(it) == 1)
+    };
+    for peer in attesters.iter().filter(has_failed) {
         record_failed_attestation(peer);
     }
     let Ok([first, second, third]) =

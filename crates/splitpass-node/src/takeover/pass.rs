@@ -33,9 +33,12 @@ const WINDOW_RECORD_COUNT: u64 = 8192;
 /// The least and the most partitions that are copied at once.
 const MIN_WINDOW: usize = 8;
 const MAX_WINDOW: usize = 1024;
-/// The most partitions that are claimed from another node, and so become unavailable at this
-/// operator, at once.
-const MAX_MOVING_PARTITION_COUNT: usize = 16;
+/// Partitions that have this many records together may also be copied at once, up to 1/128 of all.
+/// Their downloads are paced, and only their round trips overlap.
+const PACED_WINDOW_RECORD_COUNT: u64 = 65_536;
+/// This many partitions, or 1/64 of all, are claimed from another node at once, and so become
+/// unavailable at this operator.
+const MIN_MOVING_PARTITION_COUNT: usize = 16;
 pub(super) const PROBE_STEP: &str = "probe";
 /// How long a step waits for the fourth peer after three have completed it.
 const FOURTH_PEER_TIMEOUT: Duration = Duration::from_millis(250);
@@ -144,7 +147,7 @@ pub(super) async fn run_pass(node: Arc<Node>) {
     let (_, errors) = join(copies, claims).await;
     // `errors` already says why these partitions are missing.
     stream::iter(list_missing_partitions(&node))
-        .for_each_concurrent(MAX_MOVING_PARTITION_COUNT, |partition| {
+        .for_each_concurrent(get_max_moving_count(&node), |partition| {
             fence::complete_from_predecessor(&node, partition).map(drop)
         })
         .await;
@@ -163,13 +166,24 @@ pub(super) async fn run_pass(node: Arc<Node>) {
 /// Returns how many of `partitions` to copy at once, so that small ones share their round trips.
 /// Accounts are spread evenly, so one partition's size stands for all.
 async fn select_window(node: &Node, partitions: &[Partition]) -> usize {
-    if partitions.len() <= MIN_WINDOW || partitions.iter().any(|it| has_other_holder(node, *it)) {
+    let (moving_window, is_moving) =
+        (get_max_moving_count(node) / 2, partitions.iter().any(|it| has_other_holder(node, *it)));
+    if partitions.len() <= MIN_WINDOW || is_moving && moving_window == MIN_WINDOW {
         return MIN_WINDOW;
     }
     let Ok(sources) = probe_peers(node, partitions[0]).await else { return MIN_WINDOW };
     let failed_pass_count = node.takeover.takeovers.failed_pass_count.load(SeqCst);
-    let window = ((WINDOW_RECORD_COUNT / sources.record_count.max(1)) as usize).min(MAX_WINDOW);
+    let count_partitions = |record_count| (record_count / sources.record_count.max(1)) as usize;
+    let mut window = count_partitions(PACED_WINDOW_RECORD_COUNT).min(moving_window);
+    if !is_moving {
+        window = window.max(count_partitions(WINDOW_RECORD_COUNT).min(MAX_WINDOW));
+    }
     window.unbounded_shr(failed_pass_count.saturating_mul(2)).max(MIN_WINDOW)
+}
+
+fn get_max_moving_count(node: &Node) -> usize {
+    let partition_count = node.get_cluster().get_settings().partition_count;
+    MIN_MOVING_PARTITION_COUNT.max(usize::from(partition_count) / 64)
 }
 
 /// Returns whether a claim to `partition` may fence a node that serves it, reachable or not.
@@ -191,7 +205,7 @@ async fn claim_batch(
     }
     // The probes may have revealed a holder that was unknown when the window was selected.
     let is_moving = partitions.iter().any(|(partition, ())| has_other_holder(node, *partition));
-    let chunk_size = if is_moving { MAX_MOVING_PARTITION_COUNT } else { usize::MAX };
+    let chunk_size = if is_moving { get_max_moving_count(node) } else { usize::MAX };
     for chunk in partitions.chunks_mut(chunk_size) {
         chunk.sort_unstable();
         let ranges = PartitionRange::coalesce(chunk.to_vec());

@@ -33,7 +33,7 @@ const RESERVED_DESCRIPTOR_COUNT: u64 = 64;
 /// Keeps the connections to one node within the default range of ephemeral ports.
 const MAX_DESCRIPTOR_COUNT: u64 = 100_000;
 /// Registrations in progress per thread.
-const REGISTRATION_CONCURRENCY: usize = 4;
+const REGISTRATION_CONCURRENCY: usize = 16;
 /// The task polls after which a busy thread reads its sockets. A client's poll can take 0.5 ms.
 const EVENT_INTERVAL: u32 = 8;
 /// About 1 GB of address space, of which only the used part takes memory.

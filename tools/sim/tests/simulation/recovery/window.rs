@@ -12,8 +12,12 @@ use super::*;
 
 /// Starts a cluster with 1,024 partitions, and round trips of 100 ms.
 fn start_wide_area_cluster(account_count: usize) -> Simulation {
+    start_with_partitions(account_count, 1024)
+}
+
+fn start_with_partitions(account_count: usize, partition_count: u16) -> Simulation {
     let mut config = SimulationConfig::default();
-    config.settings.partition_count = 1024;
+    config.settings.partition_count = partition_count;
     let simulation = Simulation::with_config(1, config);
     let usernames: Vec<_> = (0..account_count).map(|index| format!("user-{index}")).collect();
     simulation.block_on(join_all(usernames.iter().map(|it| register_account(&simulation, it))));
@@ -88,6 +92,15 @@ fn resharding_claims_at_most_16_partitions_at_once() {
     wipe_nodes(simulation, &[1]);
     assert_ready_within(simulation, get_name(1), 2 * MINUTE);
     assert!(max_count.load(Relaxed) <= 16, "{max_count:?}");
+}
+
+#[test]
+fn resharding_takes_no_longer_with_four_times_the_partitions() {
+    let simulation = &start_with_partitions(0, 4096);
+    let max_count = observe_claims(simulation, |_, _, _| {});
+    add_node(simulation, NodeName::new(1, 2), &[1, 2]);
+    assert_ready_within(simulation, NodeName::new(1, 2), MINUTE);
+    assert!((1..=4096 / 64).contains(&max_count.load(Relaxed)), "{max_count:?}");
 }
 
 #[test]

@@ -235,3 +235,38 @@ fn backlogged_operator_fetches_missed_writes_at_5000_a_second() {
     // A request that the partition has dropped first times out, which takes up to 3 s.
     assert!(fixture.block_on(fixture.wait_until(3 * SECOND + 16_384 * SECOND / 5000, is_current)));
 }
+
+#[test]
+fn abandoned_requests_do_not_postpone_a_backlogged_nodes_bulk_work() {
+    let fixture = Fixture::new(0);
+    let node = fixture.get_node(get_name(5));
+    node.set_backlogged(true);
+    let request = repair::PeerRequest::GetRecords(vec![AccountId([0; 32])]);
+    let bytes = encode(&PeerRequest::Repair(request.clone()));
+    fixture.block_on(async {
+        for _ in 0..10_000 {
+            let response = node.handle_peer_request(get_name(1).operator, &bytes);
+            assert!(response.now_or_never().is_none());
+        }
+    });
+    let start_time = fixture.scheduler.get_elapsed_time();
+    assert!(fixture.call_repair(5, request).is_ok());
+    assert!(fixture.scheduler.get_elapsed_time() < start_time + SECOND);
+}
+
+/// Attestations are useless unless most operators store the same certificate for a write.
+#[test]
+fn accounts_that_clients_registered_across_uneven_links_are_attested() {
+    let fixture = Fixture::with_settings(0, |settings| settings.partition_count = 1);
+    let (minimum_delay, maximum_delay) = (SECOND / 200, SECOND / 15);
+    let conditions = NetworkConditions { minimum_delay, maximum_delay, ..Default::default() };
+    fixture.network.set_conditions(conditions);
+    let register_account = async |index| {
+        let (client, username) = (fixture.create_client(), format!("user-{index}"));
+        client.register(&username, NEW_PASSWORD, Default::default()).await.expect("it succeeds");
+    };
+    fixture.block_on(join_all((0..640).map(register_account)));
+    fixture.advance_time(10 * SECOND);
+    let attested_count = rebuild_within(&fixture, 5 * SECOND).attested_count;
+    assert!(attested_count >= 576, "{attested_count} of 641");
+}
