@@ -212,9 +212,7 @@ impl Driver {
     /// An old `cluster.json` may name only removed nodes as the account's owners. So while fewer than
     /// three operators have replied, those that refuse connections or time out twice are asked elsewhere.
     pub fn prepare_retry(&mut self, operation: &Operation) {
-        if self.scheduler.deliveries.iter().any(|it| it.silence.is_shed.contains(&true)) {
-            operation.channels.lock().shedding_tag = None;
-        }
+        self.renew_shedding_tag(operation);
         let (silent, now) = (operation.list_silent_operators(), operation.get_monotonic_time());
         for operator in silent.iter().filter(|_| !operation.has_quorum_without(silent)) {
             let Delivery { silence, pending, .. } =
@@ -226,6 +224,13 @@ impl Driver {
             {
                 self.start_search(operation, operator);
             }
+        }
+    }
+
+    /// Gives the next requests another rank, if a node has shed one.
+    pub fn renew_shedding_tag(&self, operation: &Operation) {
+        if self.scheduler.deliveries.iter().any(|it| it.silence.is_shed.contains(&true)) {
+            operation.channels.lock().shedding_tag = None;
         }
     }
 

@@ -152,7 +152,7 @@ pub(super) async fn wait_for_unanimity<V: Copy + PartialEq>(
     timeout: Duration,
 ) {
     let end_time = exchange.get_time() + timeout;
-    exchange.driver.scheduler.conditions.connection_policy = ConnectionPolicy::NEVER;
+    exchange.driver.scheduler.conditions.connection_policy = ConnectionPolicy::Never;
     while find_common_vote(&votes, OperatorSet::from_fn(|_| true)).is_none() {
         let Some(reply) = exchange.wait_for_late_reply(Mode::Blocked, end_time).await else {
             let remaining = end_time.saturating_sub(exchange.get_time());

@@ -67,11 +67,8 @@ pub enum ConnectionPolicy {
     Quorum,
     /// It has a quorum, and connects to each of them at its time.
     Scheduled([Duration; OPERATOR_COUNT]),
-}
-
-impl ConnectionPolicy {
-    /// For replies that no result depends on.
-    pub const NEVER: Self = Self::Scheduled([Duration::MAX; OPERATOR_COUNT]);
+    /// No result depends on their replies.
+    Never,
 }
 
 impl Conditions {

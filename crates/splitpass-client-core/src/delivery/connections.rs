@@ -15,7 +15,9 @@ use crate::Carrier;
 impl Scheduler {
     /// Returns when to add the next connection, and the offset of its operator.
     pub(super) fn select_connection(&self) -> Option<(Duration, usize)> {
-        if self.conditions.mode != Mode::Blocked {
+        if self.conditions.mode != Mode::Blocked
+            || self.conditions.connection_policy == ConnectionPolicy::Never
+        {
             return None;
         }
         let offsets = (0..OPERATOR_COUNT)

@@ -16,7 +16,7 @@ use splitpass_protocol::transport::{
 
 pub use self::request::RequestKind;
 use self::request::{Request, Schedule, State};
-use super::conditions::{Conditions, PerCarrier};
+use super::conditions::{Conditions, ConnectionPolicy, PerCarrier};
 use super::route::Route;
 use super::timers::*;
 use crate::Carrier::{self, Datagram, Https, Relay};
@@ -381,7 +381,11 @@ impl Delivery {
     pub fn get_due_time(&self, conditions: &Conditions) -> Option<Duration> {
         let Pending { send_time, timeout_count, .. } = self.pending?;
         let mut timeout = back_off(REQUEST_TIMEOUT, timeout_count, 4 * REQUEST_TIMEOUT);
-        if self.is_congested(conditions) || self.silence.is_shed.contains(&true) {
+        let is_shed = self.silence.is_shed.contains(&true);
+        if is_shed && matches!(conditions.connection_policy, ConnectionPolicy::Scheduled(_)) {
+            // Few logins need more than a quorum, and their retries cost less than their connections.
+            timeout = REQUEST_TIMEOUT;
+        } else if is_shed || self.is_congested(conditions) {
             let factor = 1 + u32::from(timeout_count > 0);
             timeout = add_jitter(timeout * factor, conditions.jitter);
         }

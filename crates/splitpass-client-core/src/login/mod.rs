@@ -257,7 +257,10 @@ impl Login {
                     return Err(self.build_error(Verdict::Unavailable));
                 }
                 Action::ProcessEvaluations => self.process_evaluations().await?,
-                Action::Repeat(operators) => self.send_start(operators, None),
+                Action::Repeat(operators) => {
+                    self.exchange.driver.renew_shedding_tag(&self.exchange.operation);
+                    self.send_start(operators, None);
+                }
                 Action::FetchOutages(members) => {
                     let suspects = self.state.list_operators(|it| it.reply.is_none());
                     let operation = self.exchange.operation.clone();

@@ -33,7 +33,7 @@ pub(super) struct OutageQuery {
 impl OutageQuery {
     pub fn start(operation: Operation, witnesses: OperatorSet, suspects: OperatorSet) -> Self {
         let mut exchange = Exchange::new(operation);
-        exchange.driver.scheduler.conditions.connection_policy = ConnectionPolicy::NEVER;
+        exchange.driver.scheduler.conditions.connection_policy = ConnectionPolicy::Never;
         let mut query = Self {
             poll_time: exchange.get_time() + REQUEST_TIMEOUT,
             exchange,

@@ -104,7 +104,7 @@ pub(super) async fn deliver_proofs(operation: &mut Operation, precedes_login: bo
         let mut exchange = Exchange::new(delivery);
         // The attempt has reached each holder on the carrier that its route remembers.
         let conditions = &mut exchange.driver.scheduler.conditions;
-        conditions.connection_policy = ConnectionPolicy::NEVER;
+        conditions.connection_policy = ConnectionPolicy::Never;
         conditions.sends_datagrams_once = precedes_login && has_quorum;
         send_proofs(&mut exchange, &mut proofs, sender).await;
         save_proofs(&exchange.operation, &proofs).await;

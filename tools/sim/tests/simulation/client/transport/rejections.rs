@@ -111,8 +111,15 @@ fn wrong_password_beside_a_paused_and_a_shedding_operator_waits_for_a_retry_with
     let fixture = Fixture::new(11);
     fixture.pause(get_name(1));
     fixture.advance_time(OUTAGE_DURATION);
-    let capture = fixture.intercept_packets(|network, it| {
-        match it.destination == get_name(2) && get_counter(&it) < 2 {
+    // The node sheds the first five shedding tags that it sees.
+    let shed_tags = Mutex::new(Vec::new());
+    let capture = fixture.intercept_packets(move |network, it| {
+        let RequestBody::Sealed(sealed) = &it.packet.body else { panic!("{:?}", it.packet) };
+        let mut shed_tags = shed_tags.lock();
+        if shed_tags.len() < 5 && !shed_tags.contains(&sealed.shedding_tag) {
+            shed_tags.push(sealed.shedding_tag);
+        }
+        match it.destination == get_name(2) && shed_tags.contains(&sealed.shedding_tag) {
             true => answer_with_hint(&it, Hint::Overloaded),
             false => network.transmit_packet(it),
         }
