@@ -199,6 +199,11 @@ impl Channel {
             Request::Confirm(_) | Request::Write(_) | Request::WriteHalf(_) => {
                 counter < MAX_CONTINUATION_COUNT
             }
+            // A wrong password needs every member's report, or it ends with a connection.
+            Request::GetPeerStatuses(account) | Request::GetSilentOperators(account) => {
+                counter < MAX_CONTINUATION_COUNT
+                    && self.first_start.get().is_some_and(|it| it.0 == *account)
+            }
             _ => false,
         }
     }

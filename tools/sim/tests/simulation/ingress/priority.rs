@@ -62,6 +62,21 @@ fn a_backlog_waits_for_logins_in_progress_and_then_for_valid_tokens() {
 }
 
 #[test]
+fn a_question_about_peers_continues_a_start_for_the_same_account() {
+    for is_same_account in [true, false] {
+        let fixture = Fixture::without_limits();
+        let (mut channel, start) = (fixture.open_channel(1), fixture.generate_start());
+        let packet = channel.seal(&Request::Start(start.clone()));
+        fixture.exchange_packet(&channel, &packet, SOURCE).unwrap();
+
+        let mut packets = build_backlog(&fixture, 80);
+        let account = if is_same_account { start.account } else { AccountId([1; 32]) };
+        packets.push(channel.seal(&Request::GetPeerStatuses(account)));
+        assert_eq!(list_first_pass(&fixture, &packets).contains(&80), is_same_account);
+    }
+}
+
+#[test]
 fn only_the_first_packets_of_a_channel_precede_a_token() {
     let fixture = Fixture::without_limits();
     let mut channel = fixture.open_channel(1);
