@@ -393,8 +393,9 @@ impl Delivery {
         let mut due_time = send_time + timeout;
         // A long backoff must not outlast the operation, whose overload may have ended.
         let deadline = self.get_deadline(conditions);
-        if send_time + 2 * LAST_RETRY_LEAD <= deadline {
-            due_time = due_time.min(deadline - LAST_RETRY_LEAD);
+        let lead = LAST_RETRY_LEAD.min(conditions.timeout / 5);
+        if send_time + 2 * lead <= deadline {
+            due_time = due_time.min(deadline - lead);
         }
         // A retry could not leave before the relay's response, which may well have the reply.
         if self.awaits_only_relay() {

@@ -25,7 +25,8 @@ pub(super) const DATAGRAM_PATH_LIFETIME: Duration = scale(REQUEST_TIMEOUT, 60, 1
 /// How long datagrams accompany the requests to a relay that they have overtaken.
 pub(super) const RELAY_BYPASS_DURATION: Duration = scale(REQUEST_TIMEOUT, 60, 1);
 
-/// How long before its deadline an operation that has backed off further retries once more.
+/// How long before its deadline an operation that has backed off further retries once more. It is at
+/// most a fifth of the timeout.
 pub(super) const LAST_RETRY_LEAD: Duration = scale(REQUEST_TIMEOUT, 2, 1);
 /// How long after the third operator's reply the client waits for the others before it retries.
 pub(crate) const STRAGGLER_DELAY: Duration = scale(BASE_TIMEOUT, 1, 2);

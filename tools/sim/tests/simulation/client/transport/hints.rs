@@ -101,6 +101,21 @@ fn retry_goes_to_all_operators_once_one_has_answered_it_although_another_still_s
 }
 
 #[test]
+fn login_with_a_short_timeout_retries_again_after_a_shed_retry() {
+    for seed in 0..8 {
+        let fixture = Fixture::new(seed);
+        fixture.intercept_packets(|network, it| {
+            match (it.destination.operator.get(), get_counter(&it)) {
+                (1 | 2, _) => drop_packet(),
+                (3, ..2) => answer_with_hint(&it, Hint::Overloaded),
+                _ => network.transmit_packet(it),
+            }
+        });
+        fixture.measure_login(&fixture.configure_client(|config| config.timeout = 3 * SECOND));
+    }
+}
+
+#[test]
 fn sustained_shedding_causes_few_datagrams_and_connections() {
     // A saturated node also resets connections, and under a flood only some operators send hints.
     let cases = [(false, 0), (true, 0), (true, 2), (true, 3), (true, 4)];
