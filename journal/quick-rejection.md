@@ -20,6 +20,29 @@ Over a whole run with a pause of 60 s, the p99 of typos is therefore still about
 Opening it with only a fifth left was wrong. It lowered a run of 20 s that began with the pause from 0.024 connections per operation (with a third left) to 0.012. But a language model's review then had
 two liars reject a correct password beside an honest operator whose connection took 2.5 s. So each typo in the first 7 to 10 s of a pause costs one connection.
 
+## Stalled operators
+
+That connection failed the test of a slow node (0.031 per operation against 0.02), and it gave an operator that only HTTPS reaches two thirds of the timeout against two liars. Both have one cause: for 10 s the client could not
+tell a paused operator from blocked UDP. `GetPeerStatuses` now reports a heartbeat that has timed out, about 2.5 s into a pause. While all four members do, the client opens no connection, and still waits for the outage or its timeout.
+Any other silent operator gets its connection after 1.25 s.
+
+| Option | Result |
+|---|---|
+| Report an outage after 3 s | Only reasoned about. Two liars could reject a password beside an operator that pauses for 5 s, also for clients of 0.4.1. |
+| Connect after 600 ms, as 0.4.1 does | In the load model a starved node then got typos' connections before their first retry: 0.025 per operation. |
+| Report `unavailable` if the connection was late, or the operator has shed the login | It restores the old promise fully. But one forged hint beside a crashed operator then denied a typo its verdict (seed 523 with `--ingress-faults`), and the checker would have needed a wider excuse. |
+| Postpone the timeout by the connection's delay | Not built. A typo could take 15 s without any liar. |
+
+So the promise is restored only in part. Liars that delay their own evaluations keep the client without a quorum, and its rationed connection can then open after 5.9 s. The threat model says so.
+
+The simulator and the model passed, and real processes still showed 0.052 connections per operation. There were three causes, each hidden by the one before:
+
+| Cause | Fix |
+|---|---|
+| A silent peer's connection is closed after 4 s. That fails a heartbeat early, which looked like a refused connection. | A peer stays stalled until it answers. |
+| A typo's repeated start kept its shedding tag, so a node that had shed it shed every repetition. | A new tag, and a retry every second |
+| An overloaded node ranked the question as a retry, so its report never came. | The question continues the login. |
+
 ## Option not taken: the same report for a change
 
 A change waits for five acknowledgements, or for a lease of 3 s after the third. So beside a paused operator its p99 is 3.5 s. Commit `9f0be07b` ended that wait at four acknowledgements

@@ -51,5 +51,5 @@ one liar's hint must not hide an operator whose UDP is blocked.
 
 - One test connection in place of five for a new client without any reply. It would delay every first login behind a firewall by three round trips.
 - A longer wait before a browser leaves a slow relay for direct connections. It would delay every login beside a paused relay.
-- A stronger backoff without a quorum. Beside one paused and two starved nodes, a range still had about one connection and 30 datagrams per operation. With two replies, each retry could go to
-  only one of the three missing operators, as it does after three hints. That was not tried, nor its effect beside a liar that sheds.
+
+[A range without a quorum](packets-without-a-quorum.md) has the next step.
