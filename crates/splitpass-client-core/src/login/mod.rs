@@ -399,7 +399,9 @@ impl Login {
             self.expiry = self.select_token_expiry();
         }
         // The other operators' evaluations may depend on an unanswered claim, which a node prefers.
-        if !retry.needs_sync && !self.state.is_opened {
+        let has_use_for_claims = self.state.list_offers(|_| true).count() >= THRESHOLD
+            || !self.state.list_evaluated().is_empty();
+        if !retry.needs_sync && !self.state.is_opened && has_use_for_claims {
             let others =
                 operators - self.state.list_offers(|it| matches!(it.stage, Stage::Claimed));
             self.send_claim(operators - others);
