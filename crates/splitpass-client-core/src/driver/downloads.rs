@@ -198,7 +198,9 @@ impl Driver {
             let step_count =
                 if is_expedited { 0 } else { running_count.min(if is_receiving { 1 } else { 2 }) };
             let delay = self.scheduler.conditions.get_download_delay() * step_count as u32;
-            let time = start_time.max(last_time + delay);
+            // `last_time` may be after `now`, and expedited pages must share one request to the relay.
+            let time =
+                start_time.max(if is_expedited { Duration::ZERO } else { last_time + delay });
             if time > now {
                 next_time = next_time.min(time);
                 continue;
