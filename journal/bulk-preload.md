@@ -49,3 +49,12 @@ On separate machines with 24 vCPUs per operator, 40 million accounts took 198 s,
 No rebuild was timed across a wide-area network. On loopback it takes 72 us of CPU time per account, of which the three signatures, the
 share and the digests are about half. So 40,000 accounts a second need three of a node's four cores, before its logins and its network.
 Dealing is unchanged: batches across accounts would fill the SIMD lanes, but need a second dealer.
+
+## Attested offers
+
+An offer now carries the generator's [attestation](download.md), so a node verifies three signatures per page. With AVX2 a node spent 71 and 72 us per account, in one run each of two
+commits; on other AVX2 machines it had spent 135. At full size the slowest node of each range sets the pace, and generators had idle cores.
+
+So dealing is still one account at a time. With IFMA it takes 215 us: inversions and square roots 25, the two variable-base sums 32, five X25519 ladders 22, two public keys 30,
+fixed-base products 15, hashes 30 and Argon2id 13. Batches across accounts would save an estimated 80, and need batched forms of `Dealer::new`, `seal_shares` and the public keys.
+The scrub's pass after a preload is unchanged. It took 0.02 to 0.04 cores.
