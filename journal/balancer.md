@@ -52,6 +52,10 @@ their CPU and two more slowed by steal) **that version made things worse**: 97.3
 | Operators copied from peers that were shedding. | For two minutes, a move needs two peers that do not lag. The copy itself is now paced at both ends. |
 | Eight seconds without a heartbeat cancelled moves, and gave the partitions back to the starved node. | It takes 20 s. |
 
+The twenty processes then ran with the siblings and the range's other nodes stopped for 65% of the time, so that they were 50% busy. In one run at 2,000 logins/s, no login failed and no sibling
+shed before the pause. The two slow nodes went from 256 partitions to 89 and 107 in seven and eight steps, about 11 s apart, and from 55% dropped packets to at most 2% within 110 s.
+The second kept shedding a little, because its siblings had reached 70%. The old version did not run in this setting.
+
 Not built: a pending state in the placement, in which clients stay with the old owner during the copy. It would remove forwarding altogether, for a second placement per step.
 
 ## Limits
