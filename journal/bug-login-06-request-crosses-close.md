@@ -5,6 +5,8 @@
 - **Wrong guess:** that HTTP/1.1 cannot remove the race. The first change only moved the close from 0.5 to 2 s after the stop.
 - **Fix:** The instance needs a signal that makes a pool discard the connection, and after which it can still respond. An unsolicited `100 Continue` is one. A pool drops an idle connection
   that becomes readable. A client whose request has crossed the signal reads it as an interim response, and then gets the real one with `Connection: close`. The close follows 2 s later.
+- **A second race:** With three copies of the test on three cores, 1 of 12 lost two logins before they were sent, on HTTP/2. hyper's client repeats such a request only on a connection that it has used, so I took it
+  for a GOAWAY that overtook the first request. A connection without a request now gets its GOAWAY a second later.
 - **Rejected,** by reasoning:
   - An unsolicited 408, as HAProxy sends. curl and Go repeat a request after a close without a response, and would get an error instead.
   - The first bytes of a status line. A pool that discards idle bytes and keeps the connection would then read a broken response.

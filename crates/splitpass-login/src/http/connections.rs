@@ -108,6 +108,13 @@ async fn serve_http(
     let idleness = wait_until_idle(&state.server, &state.last_request_time, idle_timeout);
     let end = state.server.service.shutdown.run_until_cancelled(idleness);
     if is_http2 {
+        let end = async {
+            end.await;
+            // Some clients repeat a request after a GOAWAY only on a connection that they have used.
+            if state.last_request_time.lock().is_none() {
+                sleep(DRAIN_DELAY).await;
+            }
+        };
         let connection = http2::Builder::new(TokioExecutor::new())
             .max_concurrent_streams(MAX_STREAM_COUNT)
             .max_header_list_size(MAX_HEADER_BYTES)
