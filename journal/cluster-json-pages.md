@@ -20,3 +20,23 @@ difference of the revisions. Four unsealed pages at once were dropped again, bec
 **A retry waits for the pages,** for at most 600 ms, because its replies would be as unusable as the first.
 
 **Limit.** A client that lacks more than 16 pages, about 140 small updates, downloads the whole document in each new process.
+
+## With real processes
+
+Five operators on two cores, one of them paused, served 120 logins a second with the peak's mix. Every client was new and had the `cluster.json` from before the change. Each cell is one run of 8 to 20 s.
+
+| Connections per operation after | By datagram (target 0.02) | Through a listed relay (target 1.1): at first | Now |
+|---|---|---|---|
+| No change | 0.001 | 1.00 | 1.01 |
+| A resharding | 0.003 | 1.14 | **1.13** |
+| One operator's new keys | 0.002 | 2.71 | **1.65** |
+| The retirement of its old keys | **0.039** | 2.41 | **1.91** |
+
+The first relay column ran at 240 a second. After a rotation nearly every login here also refreshes its credential, which counts as part of it. Any two requests that overlap need two HTTP/1.1 connections. These no longer overlap:
+
+- A retry, and a request that waited for the paused operator.
+- A login's last request, the refresh, the refresh's own last request and its write. The refresh also had its own pool.
+- Three expedited pages. Each began just after `now`, which virtual time cannot show.
+
+A traced run without TLS and with uniform accounts gave 1.11 after new keys, before the last of these fixes. I did not isolate the difference. The refresh waits one measured round trip, which was about 10 ms here, and that may be too short on a busy core.
+A typo and a change still open two connections. After the retirement each typo by datagram opens one, for a cause that I did not find.

@@ -40,8 +40,10 @@ The simulator and the model passed, and real processes still showed 0.052 connec
 | Cause | Fix |
 |---|---|
 | A silent peer's connection is closed after 4 s. That fails a heartbeat early, which looked like a refused connection. | A peer stays stalled until it answers. |
-| A typo's repeated start kept its shedding tag, so a node that had shed it shed every repetition. | A new tag, and a retry every second |
+| A node that shed a typo's start got only two retries before the connections. | A retry every second, each with a new shedding tag |
 | An overloaded node ranked the question as a retry, so its report never came. | The question continues the login. |
+
+The test then gave 0.007. For the second cause I first blamed an unchanged shedding tag, and that commit's message says so. Its test passes without the new tag, because the login's other retry timer usually renews it.
 
 ## Option not taken: the same report for a change
 
