@@ -131,3 +131,9 @@ I expected pinning to undo the packing. It does, but a pinned worker cannot leav
 
 A rebuild at f3866480 beside 27,000 logins/s copied 31,158 accounts/s in its first 79 s, with 2.4 cores in the node and 1.2 in its network, and 1.9 KB per account.
 Every login succeeded. The worst 5 s had a p99 of 578 ms, or 289 without the generators that lagged.
+
+## Third series: questions
+
+1. With cheaper nodes and clients, and clients that spare a slow node, do the peak, the starved range and the relays meet their targets on 4 vCPUs per machine?
+2. Does the balancer relieve starved nodes on real machines, and how fast are a rebuild and a catch-up beside the peak?
+3. Does the login service carry the peak with one PostgreSQL primary?
