@@ -137,3 +137,25 @@ Every login succeeded. The worst 5 s had a p99 of 578 ms, or 289 without the gen
 1. With cheaper nodes and clients, and clients that spare a slow node, do the peak, the starved range and the relays meet their targets on 4 vCPUs per machine?
 2. Does the balancer relieve starved nodes on real machines, and how fast are a rebuild and a catch-up beside the peak?
 3. Does the login service carry the peak with one PostgreSQL primary?
+
+## Third series: runs
+
+Cluster D had six machines of 4 vCPUs per operator, with IFMA, and generators of 8 vCPUs. Its preload took 150 to 217 s by generator, and 184 at the median. A node lost 0.24
+cores to steal at the median, but two to four nodes at a time lost 1.3 to 2.9, and which ones changed within minutes. No run had a wrong result or an excess guess.
+
+| Commit | Run | Succeeded | p50 | p99 | p99 in the pause | Worst 5 s | Connections per operation |
+|---|---|---|---|---|---|---|---|
+| 31091d5c | 180 s, paused for 60, 18 generators | 99.86% | 126 | 1,068 | 748 | infinite | 0.008 |
+| | The same, for the 7 generators that did not lag | all | 123 | 224 | 242 | 397 | |
+| | 60 s through 16 relays, 27 generators | all | 180 | 826 | 1,027 | 1,935 | 1.06 |
+| | Two nodes of one range starved for 25 s of the pause | 96.1% | 183 | infinite | infinite | infinite | 0.135 |
+| 3d3e03df | 240 s with balancers, three nodes starved, paused for 40 | 93.5% | 224 | infinite | infinite | infinite | 0.21 |
+
+- **Every failure of the long run was one generator's,** which fell 19 s behind on a host that took its cores. I had used 144 vCPUs of generators in place of 192.
+  Three ranges had a p99 under 170 ms without the lagging generators. The other three, each with a node that shed, had 228 to 247.
+- **A node still cost 244 us per login,** although it had become cheaper on one machine.
+- **The starved range** served 44%, up from 10 to 23%, and was within 300 ms about 7 s after the relief. A second range lost its quorum to steal alone.
+- **Through relays no login failed,** which the balancer's bounded loads may explain. The tail was one relay that lost 1.4 cores. Even at 10,000 logins/s the median was 139 ms,
+  against about 100 by datagram: each round has four more thread wake-ups.
+- **The first balancer made things worse.** A copy made its receiver and its sources slow, the balancers moved partitions off those, and all 30 nodes shed at some time.
+  The starved nodes kept 128 to 163 of their 170 partitions. A rehearsal on one machine had passed, since its siblings had spare cores. See [the balancer](balancer.md).
