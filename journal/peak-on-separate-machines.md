@@ -159,3 +159,9 @@ cores to steal at the median, but two to four nodes at a time lost 1.3 to 2.9, a
   against about 100 by datagram: each round has four more thread wake-ups.
 - **The first balancer made things worse.** A copy made its receiver and its sources slow, the balancers moved partitions off those, and all 30 nodes shed at some time.
   The starved nodes kept 128 to 163 of their 170 partitions. A rehearsal on one machine had passed, since its siblings had spare cores. See [the balancer](balancer.md).
+
+## Fourth series: questions
+
+1. With enough generators, does the peak meet its targets, and what do the last changes do for the starved range, typos and relays?
+2. Does a paced copy leave the peak its 300 ms, and at what rate? Does the balancer now do no harm?
+3. Is an operator current within 60 s after two minutes of 5,000 changes/s?
