@@ -22,7 +22,7 @@ A node works in cycles of one commit interval. Plain logins at 3,000, 5,000 and 
 | Fewer workers | On separate machines, three in place of six had a p99 of 233 and 295 ms against 242 to 447, and waited half as long for a core | **Two per three cores** by default. Workers are 85% of a saturated node's CPU, so they can still fill four fifths of the cores. |
 | Pin each worker to a core | There, a p99 of 2.9 to 8.4 s against 0.39 to 0.61. On one quiet machine, nothing. | No |
 | `SCHED_BATCH` for workers | Nothing on one quiet machine, where no thread waited | No |
-| A longer interval for all | INTERVALS | No: the median on loopback is a target too |
+| A longer interval for all | At 5,000 logins/s, 6 ms in place of 3 took 134 to 141 us against 142 to 162, and 0.53 switches per login against 0.88. The median rose from 7.7 ms to 12.4. | No: the median on loopback is a target too |
 | **Stretch the interval to twice the mean commit, at most to 6 ms** | The same gain, only where commits take over 1.5 ms. Those of the overloaded nodes took 2.5 to 5.5. Not measured there by itself. | Built |
 | **Wake the log's writer only for a requested commit,** if the last two were close | The wake-up for the first batch was 2.4% of the profile at 4,000 unknown names a second, and the writer's second wait a part of 2.9% more. The peak's mix never had it. | Built |
 | **Read the record before the partition's lock** | See below | Built |

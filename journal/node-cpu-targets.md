@@ -1,0 +1,66 @@
+# A login's CPU in the node, against its targets
+
+## Method
+
+One node with a million accounts on a Zen 5 machine, whose other cores ran builds. A generator that talks to this node alone sends logins with a Zipf exponent of 0.5,
+and verifies every reply. Figures are microseconds of the process's CPU time per login. The host's speed varied: one binary took 68 to 105 us on an otherwise idle core.
+
+So a change's gain comes from **two nodes that share one core at the same time**, with their data in memory, and then swap roles. That resolves about 1%.
+
+## Results
+
+| Work | Before (855170ec) | After | Target |
+|---|---|---|---|
+| The peak's mix at 12,000/s on four cores, 1.7 of them busy, IFMA | 144, 134, 151 | 138, 144, 133 | 130: **missed** |
+| A plain login on one saturated core, IFMA | 84, 85, 87 | 98, 90, 107 | 85: **missed** |
+| `opaque-ke`'s cryptography, just before each of those runs | 251, 236, 214 | 233, 254, 246 | 2.3 times: met, with 2.4, 2.8 and 2.3 |
+| The same login with AVX2 | 170, 176, 189 | 161, 175, 141 | |
+| The same with IFMA, both nodes on one core | 95, 99, 106, 93 | 90, 95, 101, 89 | |
+| An unknown name after 72 s at 4,000/s, both nodes on one core | 119 | 109 | 70: **missed** |
+| The median login at one node, at 5,000/s on loopback, ms | | 7.2, 7.7, 8.6 | 8: not shown for a quorum |
+
+The second and the fifth row disagree. I trust the fifth, which has the same host at the same time: **the gain is 4.5%.** The second also includes 6 to 9 us for checks of
+an earlier flood, which a node repeats after each start. In the first row the real generator sent the changes, the typos, the botnet and 500 of the logins. The
+single-node generator counts a reservation as a failure, which befell 0.2 to 0.3% of its logins. The runs were too short for a checkpoint or a scrub, which add 11 us at full size.
+
+At full size, with 5,000 logins/s per node in the pause, a node still took 244 us. Its SIMD kernels took 41 us there, against about 28 here, so those hosts are slower.
+An unknown name also costs about 10 us at the peers that are asked about it.
+
+## Each change
+
+| Change | Its own gain |
+|---|---|
+| [SIMD formulas](simd-formulas.md) | 1.6 us with IFMA and 5 with AVX2, in a microbenchmark |
+| An unfinished attempt is checked without reading its log, until a proof arrives or a peer is silent | The background threads fell from 18.4 to 8.7 us per unknown name. Real and unknown accounts take the same path. |
+| The memtable has 4,096 trees per table | At full size its lookups fell from 3.4% of the workers' profile to 2.5%, on different clusters |
+| One lookup of a packet's channel, inline reply slots, cached metric series, an exact buffer for a row | About 2% together, as the remainder of the 4.5% |
+| [Fewer wake-ups](wake-ups.md) | |
+| A search of a branch by cache lines, so that its misses overlap | None, in the store's example `lookups` or at full size. Reverted. |
+| A larger thread cache in jemalloc | None: 89.1 and 101.7 against 87.9 and 102.0 |
+| Huge pages for the heap | 3.3%, although only 51 MB of 390 got them. Still off, for [their stalls](node-cpu.md). |
+| Skipping the peers' checks for unknown names | Not built: the traffic between operators would show which accounts exist |
+
+## What stands in the way
+
+A profile of plain logins at 7,000/s, by the nearest function of the node:
+
+| Part | Share | What would lower it |
+|---|---|---|
+| SIMD kernels | 23% | Nothing that I found |
+| Two datagrams out and two in, in the kernel | 11% | The prototype spends the same 11 us |
+| The log and the guard file | 7% | Only fewer commits |
+| Reading and verifying one leaf, and the branches and memtable above it | 11% | Digests in memory would save the second `pread`, 1.7% |
+| ChaCha20-Poly1305, scalar hashes and the token's JSON | 10% | Three hashes could move to lanes: 1% |
+| Channels, handshakes, confirmations, signatures and leases | 10% | One table for confirmations and signatures: 1%, for 40 MB more |
+| Checkpoints | 4% | |
+| Everything else, each under 0.8% | 24% | |
+
+Allocation is 4% and copies are 5%, spread over all rows. A cycle of the log costs [800 us](wake-ups.md) however few logins it has, which is 53 us per login at 5,000/s.
+The targets for the mix and for the median pull that interval in opposite directions. An interval of 2 ms gave 7.3 to 7.4 ms and cost 4% more.
+
+For an unknown name, the kernels are 29%, the peers' checks 7% and the store's lookups 11%.
+
+## Wrong guess
+
+One slot per login in place of four tables looked like the next step. The tables' own lookups are 4% of the profile. The four have different keys and lifetimes, so a slot
+would still need three indexes.
