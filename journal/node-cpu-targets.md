@@ -19,9 +19,9 @@ So a change's gain comes from **two nodes that share one core at the same time**
 | An unknown name after 72 s at 4,000/s, both nodes on one core | 119 | 109 | 70: **missed** |
 | The median login at one node, at 5,000/s on loopback, ms | | 7.2, 7.7, 8.6 | 8: not shown for a quorum |
 
-The second and the fifth row disagree. I trust the fifth, which has the same host at the same time: **the gain is 4.5%.** The second also includes 6 to 9 us for checks of
+A later run of the second row, on a slower host, took 117 beside 294 for `opaque-ke`. The second and the fifth row disagree. I trust the fifth, which has the same host at the same time: **the gain is 4.5%.** The second also includes 6 to 9 us for checks of
 an earlier flood, which a node repeats after each start. In the first row the real generator sent the changes, the typos, the botnet and 500 of the logins. The
-single-node generator counts a reservation as a failure, which befell 0.2 to 0.3% of its logins. The runs were too short for a checkpoint or a scrub, which add 11 us at full size.
+single-node generator counts a reservation as a failure, which befell 0.1 to 0.2% of its logins. The runs were too short for a checkpoint or a scrub, which add 11 us at full size.
 
 At full size, with 5,000 logins/s per node in the pause, a node still took 244 us. Its SIMD kernels took 41 us there, against about 28 here, so those hosts are slower.
 An unknown name also costs about 10 us at the peers that are asked about it.
@@ -30,7 +30,7 @@ An unknown name also costs about 10 us at the peers that are asked about it.
 
 | Change | Its own gain |
 |---|---|
-| [SIMD formulas](simd-formulas.md) | 1.6 us with IFMA and 5 with AVX2, in a microbenchmark |
+| [SIMD formulas](simd-formulas.md) | 1.4 us with IFMA and 5 with AVX2, in a microbenchmark |
 | An unfinished attempt is checked without reading its log, until a proof arrives or a peer is silent | The background threads fell from 18.4 to 8.7 us per unknown name. Real and unknown accounts take the same path. |
 | The memtable has 4,096 trees per table | At full size its lookups fell from 3.4% of the workers' profile to 2.5%, on different clusters |
 | One lookup of a packet's channel, inline reply slots, cached metric series, an exact buffer for a row | About 2% together, as the remainder of the 4.5% |
