@@ -61,6 +61,10 @@ and 25 ms, after 19, 4 and 25, which shows no gain there: that setting never ove
 A follower fetched one message of 1,024 records at a time, which a backlog slows to about 1,400 records a second by calculation. It now fetches a page's four at once.
 In the simulator a backlogged node fetches 16,384 missed writes within 6.3 s, timeouts included. It also waits for the store's capacity, which it could exhaust before.
 
+With real processes on eight shared cores, the proxy dropped one operator's packets for 60 s beside 400 changes and 500 logins a second. It missed 24,016 writes, and was
+current 5 s after its return. Two others were paused from 2 s after the return. All 47,595 logins succeeded, with a p99 of 421 ms from then on. That is one run, at half the rate
+and half the duration of one node's share of `change-burst.toml`. The only run of the whole share ended at its limit of 330 s without a result, for an unknown cause.
+
 ## Wrong guesses
 
 - I took the first run's long tail for the main loss. With BBR and a cost per packet, the old code was bound by its CPU, and the new one gained a tenth.
