@@ -9,4 +9,4 @@
 **Why it is open.** [The computed bound](load-model.md#overloads) is 73% even if a shed login sends nothing after its hints. More needs cheaper packets, or clients that give up
 in silence, and a lost datagram would then fail a login. That page has the options that were tried. No further one was.
 
-**Tests.** `ten_times_the_capacity_by_datagram_leaves_it_to_logins` and `ten_times_the_capacity_through_a_relay_leaves_it_to_logins` are expected to fail. The pulses have none.
+**Tests.** `ten_times_the_capacity_through_a_relay_leaves_it_to_logins` is expected to fail. The one by datagram [now passes](three-operators-per-login.md), although real processes still miss the target. The pulses have none.
