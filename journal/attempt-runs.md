@@ -57,3 +57,15 @@ All 70,000 logins succeeded. The CPU time per name went from about 250 us to 275
 
 The index held the first eight bytes of each block's first key, on the assumption that keys are hashes. A review by a model noticed that a
 client chooses all 32 bytes, so that a lookup could be made to read a whole run. Blocks with one prefix are now searched by bisection.
+
+## Two guess windows
+
+Five nodes shared two cores of a busy machine, with 400,000 accounts and a window of ten minutes. They got 3,200 names and 50 logins a second for 1,200 s, which a short ramp
+put at about half of their capacity. The first such run found [a bug](bug-flood-01-restart-stops-expiry.md). In the second, the runs stayed at 194 to 208 MiB from 800 s on, for 2.1 million attempts, and
+the anonymous memory below 400 MB. An hour therefore takes about 370 MB for each 1,000 names a second.
+
+**It does not show that logins are unharmed.** The generator's one core lagged by up to 27 s. It dropped 4,298 of 63,000 logins, and 205 more ended as `unavailable`, for a cause that was not isolated. A node's CPU time per scheduled
+name was about 105 us from 300 s on, and 115 at the end.
+
+**The rebuild took 47 s, against 18 without the flood,** with five names per account, and the sources on the same two cores. An import now writes in batches and skips repeated entries, and later
+copies skip the runs that the first covered. Each source still sends every attempt, so a name costs 344 bytes and four imports. Comparing digests first would help only against a flood that reaches all operators alike.
