@@ -99,6 +99,15 @@ A former primary that still runs answers reads until the first write has timed o
 **A second region.** With a delay of 70 ms per round trip before a synchronous `pg_receivewal`, the four queries' median rose from 27 to 176 ms at 50 logins a second, and from 64 to 244 ms
 at 2,000. That is the two commits, and under load a wait for a free connection.
 
+**Whole logins through a promotion.** `splitpass-bench run` with a `standby` ran three instances in network namespaces on three cores, crashed the primary, promoted the standby a second later, and
+afterwards used every acknowledged login's token. Each run was made once.
+
+| Logins and other calls a second; round trip to the standby | Logins lost | Failed during the outage | Median login before and after |
+|---|---|---|---|
+| 300 and 400; none | 0 of 6,786 | 416, which is 1.4 s of them | 103 to 139 ms; 105 to 110 |
+| 120 and 160; 70 ms | 0 of 1,794 | 128 | 252 ms; 45 without a standby |
+| 300 and 400; 70 ms, with the cores saturated beside compilers | 0 of 3,814 | Half of the run's logins | Seconds |
+
 ## Migration 005
 
 It recreates `sessions` and `grants` with integer times and without a foreign key, and gives identifiers the collation `C`, in which ids that start with a time are adjacent.

@@ -12,8 +12,10 @@ The earlier figures come from another harness, and were not repeated with this o
 | 16 to 25 | 15 | 638 ms (610-718) | 467 (401-591) |
 | 34 to 50 | 9 | 871 (781-927) | 668 (605-729) |
 | 2, then rising fast, just after a run of CI | 5 | 856 (826-956) | 717 (655-760) |
+| Eight cores of their own, with [paced workers](login-cpu.md), two runs | 10 each | 681 (664-695), 635 (613-649) | 493 (447-506), 439 (423-452) |
+| The same, between those, without them | 10 | 660 (639-685) | 473 (457-502) |
 
-So the targets are met in the quietest run, and missed while compilers share the cores.
+So the targets are met on idle cores, and missed while compilers share the cores.
 
 ## Each change
 
