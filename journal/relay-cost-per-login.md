@@ -69,3 +69,5 @@ backlog. Bounded loads cannot remove such a relay: at ten times the latency it s
 | In the pause every stuffing attempt counted as refused, because it awaited all five operators. | It ends at three. |
 | The table's limit was 360 ms for both quantiles. It used the shortest emulated round trip. | It covers their range. |
 | A typo took up to 10 s, and 3.8 requests on average. A client with only a relay waits until the peers report the outage, 10 s into the pause. | None. The typos' target of 1.5 s cannot hold if that is over 1% of a run. |
+
+After these changes a run at 200 logins/s had a p50 of 524 ms and a p99 of 826, against limits of 490 and 618. The region that lost its relay had a p99 of 894 ms, and every stuffing attempt was evaluated.

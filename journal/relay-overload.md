@@ -64,3 +64,39 @@ A client with other carriers leaves an overloaded relay after 200 ms, where a re
 ## Wrong guess
 
 I first shortened the queue with a second call of `listen`, which also turns delayed acknowledgements off again. The runs at 1,300/s had that fault.
+
+## Refusing without accepting
+
+A dropped SYN tells a load balancer nothing, and a full queue delays every connection by 200 ms to seconds. So a worker whose queue has been nonempty for 100 ms, and holds 16 connections, now shuts its listener down until
+four are left. The kernel gives each SYN to another worker, or resets it. That takes two packets and no system call, and a balancer that passes TLS through can retry it, unlike a reset after the ClientHello.
+Accepting and resetting under a budget was only reasoned about.
+
+The network is that of [the cost per login](relay-cost-per-login.md#method). Fourteen busy loops left one worker about 0.09 cores, and the rate is a third of the requests that it answered in the overload's last 6 s.
+The machine was shared, and each cell is one run.
+
+| Offered logins/s | Silent drops: served/s | Refusals: served/s | Connection attempts per login: drops; refusals |
+|---|---|---|---|
+| 150 | | 151 | 1.00 with refusals |
+| 300 | | 306 | 1.01 with refusals |
+| 900, about 2.5 times the capacity | 370 | 335 | 1.6; 6.6 |
+| 3,000, about 8 times | 121, but its generators lagged by 16 s | 336 | 1.2; 8.7 |
+| 900, with 50 ms to the clients | Not run | **167** | 7.8 with refusals |
+
+Refusals cost a tenth of the goodput in a moderate overload, and at 3,000/s the relay's machine saw 80,000 packets a second in place of 32,000. Latency was normal only 9 to over 12 s after an overload, with either variant,
+because refused logins retry for 10 s.
+
+**The last row is unexplained.** The relay used its whole share of the core and the generators lagged by 140 ms, which suggests a slow host. But a closed listener also resets the handshakes that are in flight, and
+with a long round trip those are most. It needs a run beside the old relay.
+
+With one of four relays starved by forty busy loops, the p99 was 6.6 s with drops and 2.4 s with refusals, in one run each whose generators lagged by 0.5 s. While a starved relay still had the capacity, it hardly ever refused and the
+p99 was the same: it empties its queue whenever it runs. Only a health check finds such a relay.
+
+The guide's HAProxy configuration served all 600 logins of each of three runs, with a p99 under 35 ms, while one of two relays was stopped or killed. No limit applies to requests on connections that are already open.
+
+## Several connections per login
+
+| Case, one run each | Connections | Cause |
+|---|---|---|
+| Starved nodes behind a healthy relay; no login succeeded | 2.7, and **1.3** after the change | The Rust client dropped its pool after 750 ms without a response, and with it the connection that then delivered that response. It now keeps a pool's only connection. |
+| The nodes limit an unlisted relay as one source | 1.2 to 1.4 | Probably the same, or concurrent requests on HTTP/1.1. Not measured after the change. |
+| One source at 150 logins/s, where the relay allows 40 | 5.6 to 6.6 | 80 to 85% are attempts that the limit on connections closes before TLS, and that the client repeats. Unchanged: they cost an `accept`, and the source still got about what the nodes allow it. |

@@ -34,7 +34,23 @@ I first believed that one token's three signatures left five of eight SIMD lanes
 |---|---|
 | A cache of verified tokens | The load generator repeats 10,000 tokens, so it would gain far more there than among 40 million accounts. |
 | Verify only the node's own signature | Two of the five nodes have not signed, and a forged token must be refused. |
-| Ask only the nearest three operators | It saves two fifths at both ends, and costs a timeout whenever one of them stalls. |
+| Two tokens in one request | Sending and the channel are about a quarter of a node's cost, so it saves an eighth, and only if one verifier has a check per millisecond for one node. |
+| A request without the signatures | Whoever knows a subject could then watch an account's changes. |
+
+### The three fastest operators first
+
+A native client now remembers, for each set of owners, which three operators agreed first. It asks only those, and all five once a second. After 1.25 times their latency and 10 ms, a refusal or a disagreement, it asks
+the others. Any three equal answers decide, as before. A client with less than one check per second and range still asks all five. WebAssembly omits it, because it took the npm package 1.2 KB over its earlier size and past its limit.
+
+At 5,000 checks/s from one verifier, with round trips of 8 to 110 ms, beyond a run with only 100 logins/s. The machine was shared, and each row is one run:
+
+| | Datagrams sent | A node that is asked, us | Mean of five nodes | The verifier with the emulated network, us | p50; p99, ms |
+|---|---|---|---|---|---|
+| All five; nodes on several cores | 5.0 | 35, and 22 for one on a core of its own | 32 | 193 | 38; 41 |
+| Three first; nodes on one core | 3.02 | 30 | 17 | 138 | 38; 45 |
+
+The rows are from different commits and placements, so only the datagrams are this change's own gain. The nearest three nodes gain nothing, and miss the target of 25. When the nodes' core was saturated, the verifier
+returned to five operators and repeated its requests, and most checks took seconds, with either version.
 
 ## Changes
 
