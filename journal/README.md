@@ -59,30 +59,46 @@ another's file:
 ## Decisions since 0.4.1
 
 - [Keeping a flood's attempts](attempt-runs.md)
+- [The balancer](balancer.md)
 - [One synchronous call per batch of logins](batch-pipeline.md)
+- [What a password change costs a node](change-cost.md)
+- [The Rust client's CPU per login](client-cpu.md)
+- [What the client adds to the p99 beside a paused operator](client-tail.md)
 - [How a client fetches the updates of `cluster.json`](cluster-json-pages.md)
 - [Reading datagrams just before a commit](commit-cadence.md)
+- [Copying partitions across a wide-area network](download.md)
 - [A scrub whose cost follows the changes](incremental-scrub.md)
+- [Five operators of 200 nodes](large-cluster.md)
 - [Making the load model collapse](load-model-collapse.md)
 - [The login service's CPU time](login-cpu.md)
 - [The login service's database](login-database.md)
 - [JSON Web Signatures without a JOSE crate](login-jose.md)
+- [The login service on separate machines](login-on-separate-machines.md)
 - [The login service in an overload](login-overload.md)
 - [The login page's round trips and download](login-page-latency.md)
 - [The login service seals its OpenID Connect state](login-sealed-state.md)
 - [A login is one insert](login-sessions.md)
 - [Testing the login service from outside, and in parallel](login-test-suite.md)
+- [Correct logins that throttle an account in an overload](lost-claims.md)
 - [Tables that fit the memory limit](memory-limit.md)
+- [A login's CPU in the node, against its targets](node-cpu-targets.md)
+- [The order of the node's modules](node-layers.md)
 - [Refusing outdated peers](outdated-peers.md)
+- [What a client sends to a range without a quorum](packets-without-a-quorum.md)
 - [Verifying a page once, and looking up no absent row](page-cache.md)
 - [The peak on separate machines, after the collapse](peak-on-separate-machines.md)
+- [Where a balancer's moves are written](placements.md)
 - [Reporting a wrong password beside a paused operator](quick-rejection.md)
 - [A threshold of rank](rank-threshold.md)
+- [What a login costs a relay, and how far that can fall](relay-cost-per-login.md)
 - [A relay under a memory limit](relay-memory.md)
 - [A relay's packets at full size](relay-packets.md)
 - [Running a workload on many hosts](runs-on-many-hosts.md)
 - [The cost of a session check and of a password change](session-checks-and-changes.md)
+- [Fewer products in the SIMD back ends](simd-formulas.md)
 - [When a client connects to a silent node](slow-nodes-and-connections.md)
+- [Three operators per login, and why real overloads still miss their targets](three-operators-per-login.md)
+- [Wake-ups and workers on a busy host](wake-ups.md)
 - [Where the time goes](where-the-time-goes.md)
 - [The client's side of a write in two datagrams](write-halves-in-the-client.md)
 - [A write in two datagrams, and `cluster.json` in pages](write-in-two-datagrams.md)

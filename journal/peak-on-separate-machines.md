@@ -165,3 +165,45 @@ cores to steal at the median, but two to four nodes at a time lost 1.3 to 2.9, a
 1. With enough generators, does the peak meet its targets, and what do the last changes do for the starved range, typos and relays?
 2. Does a paced copy leave the peak its 300 ms, and at what rate? Does the balancer now do no harm?
 3. Is an operator current within 60 s after two minutes of 5,000 changes/s?
+
+## Fourth series: runs
+
+Cluster E had D's operators, 4,096 partitions and 21 generators of 8 vCPUs. Its preload took 142 to 196 s for four ranges, and 302 and 344 s for the two whose nodes lost over a core to steal.
+**I chose hosts:** I replaced two such nodes, and after a run of 15 s left out the two generators that lagged most. The new nodes rebuilt 6.7 million accounts in at most 176 s across the
+wide-area network without load, which is 38,000 a second. The runs below are at 336bf586, and none had a wrong result or an excess guess.
+
+| Run | Succeeded | p50 | p99 | p99 in the pause | Worst 5 s | Connections per operation |
+|---|---|---|---|---|---|---|
+| **180 s, paused for 60** | **99.94%** | 128 | **307** | **326** | infinite | 0.008 |
+| The same, for the 6 of 19 generators that did not lag | all | 123 | 242 | 262 | 367 | |
+| Two nodes of one range starved for 25 s of the pause | 97.2% | 136 | infinite | infinite | infinite | 0.062 |
+| 110 s beside a rebuild, no pause | 99.999% | 116 | 326 | | 2,095 | 0.004 |
+SLOWROW
+
+| The long run's pause | Half | 90% | Last |
+|---|---|---|---|
+| A start in a running node: p50; p99, ms | 10; 50 | 10; 100 | |
+| Highest queueing delay, ms | 5.7 | 79 | 340 |
+| Shed or stale packets, % | 0 | 4.6 | |
+| A node's steal, cores | 0.44 | 0.99 | 2.52 |
+| A generator's steal, cores | 0.89 | 2.58 | 2.94 |
+| A generator's lag: p99 of its worst 5 s, ms | 13 | 105 | 360 |
+| A whole login's p99, by generator, ms | 272 | 352 | 876 |
+
+| The median node's machine | Cores | us per login |
+|---|---|---|
+| Computing in the node (limit 66 to 84 us): workers 202, receiver 16, log 15, the rest 17 | 1.25 | 250 |
+| Sending and receiving, in the machine's network | 0.82 | 165 |
+| Waiting for the disk | 0.08 | |
+| Waiting for the host | 0.44 | |
+| Idle | 1.10 | |
+
+- **The peak is no faster than in the first series,** on hosts with twice the steal. No login that was sent failed: the 3,112 failures were dropped by generators that were over a second late, before the pause.
+  The limit in the pause is 115 ms. When one of operators 2 to 4 is slow, a login needs operator 5, and two round trips to it take up to 220 ms. So the target needs every node of three operators to be healthy.
+  In the pause, the ranges had a p99 of 252 to 382 ms.
+- **The starved range** served 52%, and 212 correct logins were throttled. Without the lagging generators it was within 300 ms one second after the relief; with them no range stayed within 300 ms.
+  The other ranges served every login, with a p99 of 278 to 367 ms.
+- **Typos** still had a p99 of 9.2 s over the run. I did not separate the pause's first 15 s, which the target of 600 ms leaves out.
+- **The paced rebuild** copied 24,174 accounts/s, with 1.7 cores in the node and 1.1 in its network. Its own range served every login, with a worst 5 s of 278 ms without the lagging generators.
+- **5,000 changes/s never started.** The generators' registration of their 650,000 accounts has no backoff, overloaded the nodes, and failed.
+SLOWTEXT
