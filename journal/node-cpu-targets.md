@@ -26,6 +26,17 @@ single-node generator counts a reservation as a failure, which befell 0.1 to 0.2
 At full size, with 5,000 logins/s per node in the pause, a node still took 244 us. Its SIMD kernels took 41 us there, against about 28 here, so those hosts are slower.
 An unknown name also costs about 10 us at the peers that are asked about it.
 
+On a Zen 3 machine with only AVX2 and 32 cores, 855170ec and 3ab92f38 alternated three times. `opaque-ke` took 270 to 296.
+
+| Work | Before | After |
+|---|---|---|
+| The peak's mix from the real generators, at 7,500/s on four cores | 352, 319, 323 | 312, 314, 279 |
+| Its context switches per login | 0.54, 0.61, 0.62 | 0.30, 0.33, 0.57 |
+| A plain login on one saturated core | 195, 183, 192 | 267, 166, 161 |
+
+The host was busiest in the run with 267. The generators lagged by 0.2 to 1.6 s at p99, which fills batches and voids the latencies, so **the median login through five nodes
+was not measured.** The new nodes also carry that day's other changes to admission and repair.
+
 ## Each change
 
 | Change | Its own gain |
