@@ -390,9 +390,14 @@ impl<'a> Planner<'a> {
         let is_dead = reason == Reason::Dead;
         let mut candidates: Vec<_> = self.reports.values().copied().collect();
         candidates.retain(|report| {
-            let min_health_s = match self.relieved_nodes.contains(&report.node) && !is_dead {
-                true => self.policy.health_s / RELIEVED_HEALTH_DIVISOR,
-                false => 0,
+            let Policy { lag_s, silence_s, health_s, .. } = *self.policy;
+            let min_health_s = if is_dead {
+                // A longer history would delay the takeover beyond `silence_s`.
+                lag_s.min(silence_s)
+            } else if self.relieved_nodes.contains(&report.node) {
+                lag_s.max(health_s / RELIEVED_HEALTH_DIVISOR)
+            } else {
+                lag_s
             };
             self.can_receive(report, min_health_s)
                 && (!is_dead || report.load.connection_s >= self.policy.silence_s)
@@ -428,8 +433,8 @@ impl<'a> Planner<'a> {
     fn return_partitions(&mut self) {
         for destination in self.relieved_nodes.clone() {
             let report = self.reports.get(&destination).copied();
-            let Some(report) = report.filter(|it| self.can_receive(it, self.policy.health_s))
-            else {
+            let min_health_s = self.policy.health_s.max(self.policy.lag_s);
+            let Some(report) = report.filter(|it| self.can_receive(it, min_health_s)) else {
                 continue;
             };
             let mut by_source: BTreeMap<_, Vec<_>> = BTreeMap::new();
@@ -479,7 +484,7 @@ impl<'a> Planner<'a> {
         report.is_ready
             && self.is_settled(report)
             && report.load.lag_s == 0
-            && report.load.health_s >= min_health_s.max(self.policy.lag_s)
+            && report.load.health_s >= min_health_s
     }
 
     fn has_room(&self, report: &NodeReport, count: usize, max_utilization: f32) -> bool {
