@@ -178,7 +178,8 @@ wide-area network without load, which is 38,000 a second. The runs below are at 
 | The same, for the 6 of 19 generators that did not lag | all | 123 | 242 | 262 | 367 | |
 | Two nodes of one range starved for 25 s of the pause | 97.2% | 136 | infinite | infinite | infinite | 0.062 |
 | 110 s beside a rebuild, no pause | 99.999% | 116 | 326 | | 2,095 | 0.004 |
-SLOWROW
+| 230 s with balancers, three nodes starved, paused for 30 | 95.0% | 160 | infinite | infinite | infinite | 0.12 |
+| Then 55 s without balancers, two nodes of another range starved, no pause | 99.2% | 131 | 8,378 | | infinite | 0.033 |
 
 | The long run's pause | Half | 90% | Last |
 |---|---|---|---|
@@ -206,4 +207,7 @@ SLOWROW
 - **Typos** still had a p99 of 9.2 s over the run. I did not separate the pause's first 15 s, which the target of 600 ms leaves out.
 - **The paced rebuild** copied 24,174 accounts/s, with 1.7 cores in the node and 1.1 in its network. Its own range served every login, with a worst 5 s of 278 ms without the lagging generators.
 - **5,000 changes/s never started.** The generators' registration of their 650,000 accounts has no backoff, overloaded the nodes, and failed.
-SLOWTEXT
+- **The second balancer no longer cascades, but does not help, and probably still harms.** After 220 s the starved nodes kept 397 to 498 of their 683 partitions and still shed. Before the pause, the range with two
+  of them served 76%. In that time a third node of that range was 100% busy, while it was a source of the copies. Four ranges served 99.86%.
+- **Two starved nodes fail logins even without a pause or a balancer.** I had assumed that three running operators would serve them all, and had run no such control. That range served 93.9%. Its node of
+  operator 1 lost 1.3 cores to steal and shed 24%, so this run does not show what three healthy operators would do. It is also shorter than the balancers' run, and has their moves in place.
