@@ -18,7 +18,8 @@ const MAX_DESTINATION_COUNT: usize = 5;
 /// While a destination copies, it also forwards the requests, which costs more than serving them. So a
 /// step fills only this fraction of its room, and the next step depends on how it has coped.
 const STEP_FRACTION: f32 = 0.125;
-/// The least and the greatest step, as fractions of the mean node's partitions.
+/// The least and the greatest step, as fractions of the mean node's partitions. Only the destination's
+/// room limits a step from a dead node, whose accounts lack an operator meanwhile.
 const STEP_BOUNDS: [f32; 2] = [1.0 / 32.0, 0.25];
 /// A lagging node is an outlier if a partition costs it this many times the median.
 const OUTLIER_FACTOR: f32 = 2.5;
@@ -476,8 +477,8 @@ impl<'a> Planner<'a> {
         let free_utilization = self.policy.max_utilization - report.load.utilization;
         let room = free_utilization / self.estimate_partition_utilization(report);
         let [min_count, max_count] = STEP_BOUNDS.map(|it| it * self.mean_partition_count);
-        let count = (room * STEP_FRACTION).clamp(min_count, max_count).ceil() as usize;
-        if is_dead { 2 * count } else { count }
+        let count = (room * STEP_FRACTION).max(min_count);
+        (if is_dead { 2.0 * count.ceil() } else { count.min(max_count).ceil() }) as usize
     }
 
     fn can_receive(&self, report: &NodeReport, min_health_s: u32) -> bool {
