@@ -375,6 +375,9 @@ impl<'a> Planner<'a> {
         let retained_count = served.len() as f32 * (1.0 - load.dropped_fraction) * RETAINED_LOAD;
         let count =
             partitions.len().saturating_sub((retained_count as usize).max(served.len() / 2).max(1));
+        // A successor of the node that is listed as lost could do without it a second time.
+        partitions.retain(|it| self.placement.get_lost_node(*it).is_none());
+        let count = count.min(partitions.len());
         // Those that it took from other nodes go first.
         partitions.sort_by_key(|it| self.entry.get_base_shard_map().get_owner(*it) != source);
         self.distribute_partitions(Reason::Slow, source, partitions, count);
@@ -477,8 +480,11 @@ impl<'a> Planner<'a> {
         let free_utilization = self.policy.max_utilization - report.load.utilization;
         let room = free_utilization / self.estimate_partition_utilization(report);
         let [min_count, max_count] = STEP_BOUNDS.map(|it| it * self.mean_partition_count);
-        let count = (room * STEP_FRACTION).max(min_count);
-        (if is_dead { 2.0 * count.ceil() } else { count.min(max_count).ceil() }) as usize
+        // The room of a node that serves no partition is not measured.
+        let is_unbounded = is_dead && !self.served[&report.node].is_empty();
+        let max_count = if is_unbounded { f32::INFINITY } else { max_count };
+        let count = (room * STEP_FRACTION).clamp(min_count, max_count).ceil() as usize;
+        if is_dead { count.saturating_mul(2) } else { count }
     }
 
     fn can_receive(&self, report: &NodeReport, min_health_s: u32) -> bool {
