@@ -7,30 +7,50 @@ use const_format::{concatcp, str_replace};
 
 use super::{Result, Transaction, params};
 
-pub(super) const NAMES: [&str; 5] = [
+pub(super) const NAMES: [&str; 6] = [
     "001-create-tables",
     "002-add-sessions-grants-and-events",
     "003-require-links-and-replace-deleted-ids",
     "004-add-outbox-and-browser-ids",
     "005-derive-sessions-from-challenges",
+    "006-add-factors-and-administration",
 ];
 
-macro_rules! specialize_005 {
-    ($identifier:literal, $bytes:literal, $token_bytes:literal) => {{
-        const FIRST: &str = str_replace!(include_str!("005.sql"), " identifier", $identifier);
-        str_replace!(str_replace!(FIRST, " bytes", $bytes), "TOKEN_BYTES", $token_bytes)
-    }};
+/// Replaces the column types `identifier` and `bytes` in `$script` with those of a database.
+macro_rules! specialize {
+    (sqlite, $script:expr) => {
+        specialize!(" text", " blob", $script)
+    };
+    // Comparisons in a language's collation are slow, and would not order ids by their time.
+    (postgresql, $script:expr) => {
+        specialize!(" text COLLATE \"C\"", " bytea", $script)
+    };
+    ($identifier:literal, $bytes:literal, $script:expr) => {
+        str_replace!(str_replace!($script, " identifier", $identifier), " bytes", $bytes)
+    };
 }
-const SQLITE_005: &str = specialize_005!(" text", " blob", "CAST(token AS blob)");
-/// Comparisons in a language's collation are slow, and would not order ids by their time.
+
+const SCRIPT_005: &str = include_str!("005.sql");
+const SQLITE_005: &str =
+    str_replace!(specialize!(sqlite, SCRIPT_005), "TOKEN_BYTES", "CAST(token AS blob)");
 const POSTGRESQL_005: &str = concatcp!(
-    specialize_005!(" text COLLATE \"C\"", " bytea", "convert_to(token, 'UTF8')"),
+    str_replace!(specialize!(postgresql, SCRIPT_005), "TOKEN_BYTES", "convert_to(token, 'UTF8')"),
     r#"ALTER TABLE accounts ALTER id TYPE text COLLATE "C", ALTER email TYPE text COLLATE "C",
         ALTER username TYPE text COLLATE "C";
     ALTER INDEX new_sessions_pkey RENAME TO sessions_pkey;
     ALTER INDEX new_grants_pkey RENAME TO grants_pkey;
     ANALYZE accounts, sessions, grants"#
 );
+
+/// Each statement ends with a semicolon, and each file with a line break.
+const SCRIPT_006: &str = concat!(
+    include_str!("006/factors.sql"),
+    include_str!("006/grants.sql"),
+    include_str!("006/administration.sql"),
+    include_str!("006/attempts.sql"),
+);
+const SQLITE_006: &str = specialize!(sqlite, SCRIPT_006);
+const POSTGRESQL_006: &str = specialize!(postgresql, SCRIPT_006);
 
 /// Applies the migration with `number`, which counts from 1.
 pub(super) async fn apply_migration(
@@ -58,6 +78,8 @@ pub(super) async fn apply_migration(
         }
         5 if transaction.is_postgresql() => transaction.run_script(POSTGRESQL_005).await?,
         5 => transaction.run_script(SQLITE_005).await?,
+        6 if transaction.is_postgresql() => transaction.run_script(POSTGRESQL_006).await?,
+        6 => transaction.run_script(SQLITE_006).await?,
         _ => unreachable!("`NAMES` has no migration {number}"),
     }
     Ok(())

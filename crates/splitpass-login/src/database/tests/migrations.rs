@@ -41,7 +41,7 @@ async fn released_migrations_create_the_schemas_of_their_releases() {
 async fn failed_upgrade_keeps_nothing() {
     let (_directory, location) = create_location();
     let database = migrate(&location, Some(1)).await.unwrap();
-    // The last migration needs this name.
+    // Migration 005 needs this name.
     database.execute("CREATE INDEX new_grants ON items (counter)", params![]).await.unwrap();
     let expected = describe_schema(&database).await;
     assert!(Database::open_location(&location, POOL_SIZE).await.is_err());
@@ -83,5 +83,5 @@ async fn instances_that_start_together_migrate_once() {
     migrate(&location, Some(4)).await.unwrap();
     let starts = [(); 4].map(|()| Database::open_location(&location, POOL_SIZE));
     futures::future::try_join_all(starts).await.unwrap();
-    assert_eq!(server.count_rows("SELECT FROM kysely_migration").await, 5);
+    assert_eq!(server.count_rows("SELECT FROM kysely_migration").await, 6);
 }
