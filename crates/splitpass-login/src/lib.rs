@@ -8,6 +8,7 @@ mod commands;
 mod config;
 mod database;
 mod error;
+mod factors;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod http;

@@ -200,6 +200,7 @@ impl AuthorizationRequest {
                 scopes: self.scopes,
                 login_time: Some(login.time),
                 key_thumbprint: self.key_thumbprint.clone(),
+                assurance: Default::default(),
             },
             session_id: login.session_id.to_owned(),
             redirect_uri: self.target.redirect_uri.clone(),

@@ -12,6 +12,7 @@ use super::error::OAuthCode::*;
 use super::error::Result;
 use super::jws::{Audience, Jwt};
 use super::parameters::Parameters;
+use crate::factors::Assurance;
 use crate::secrets::{encode_base64url, hash_secret};
 
 pub const ACCESS_TOKEN_LIFETIME_SECONDS: i64 = 3600;
@@ -35,6 +36,7 @@ pub struct Grant {
     pub login_time: Option<i64>,
     /// Of the DPoP key without which this copy is useless.
     pub key_thumbprint: Option<String>,
+    pub assurance: Assurance,
 }
 
 #[derive(BorshDeserialize, BorshSerialize)]
@@ -75,6 +77,8 @@ pub struct IdTokenClaims<'a> {
     auth_time: Option<i64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub nonce: Option<&'a str>,
+    #[serde(flatten)]
+    assurance: Assurance,
 }
 
 /// The claims of an `id_token_hint`, which may have expired.
@@ -190,6 +194,7 @@ impl Grant {
             exp: now / 1000 + ID_TOKEN_LIFETIME_SECONDS,
             auth_time: self.login_time.map(|time| time / 1000),
             nonce: None,
+            assurance: self.assurance,
         }
     }
 

@@ -1,0 +1,5 @@
+//! Second factors.
+
+mod assurance;
+
+pub use self::assurance::Assurance;
