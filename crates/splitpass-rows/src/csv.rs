@@ -8,9 +8,9 @@ use crate::column::{Cells, RawRow, has_hash};
 use crate::source::Source;
 use crate::{Column, FormatError, MAX_ROW_BYTES, firebase};
 
-const DELIMITERS: [u8; 4] = *b",;\t|";
+pub(crate) const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The header and the titles or comments above it.
-const MAX_HEADER_RECORD_COUNT: usize = 20;
+pub(crate) const MAX_HEADER_RECORD_COUNT: usize = 20;
 /// The base64 of the shortest digest that an import accepts.
 const MIN_HASH_BYTES: usize = 22;
 
@@ -29,10 +29,10 @@ struct Header {
     is_firebase: bool,
 }
 
-struct Record {
-    lines: [u64; 2],
+pub(crate) struct Record {
+    pub lines: [u64; 2],
     /// `None` if the record is too long.
-    fields: Option<Vec<String>>,
+    pub fields: Option<Vec<String>>,
 }
 
 impl CsvReader {
@@ -159,11 +159,11 @@ impl Header {
     }
 }
 
-fn create_parser(delimiter: u8) -> Reader {
+pub(crate) fn create_parser(delimiter: u8) -> Reader {
     ReaderBuilder::new().delimiter(delimiter).build()
 }
 
-fn read_record(
+pub(crate) fn read_record(
     parser: &mut Reader,
     source: &mut Source<impl BufRead>,
 ) -> io::Result<Option<Record>> {
@@ -197,13 +197,13 @@ fn read_record(
 }
 
 /// The parser keeps the quotation marks of a field that follows a delimiter and a space.
-fn unquote(field: &str) -> &str {
+pub(crate) fn unquote(field: &str) -> &str {
     let inner = field.trim().strip_prefix('"').and_then(|text| text.strip_suffix('"'));
     inner.filter(|_| field.starts_with(' ')).unwrap_or(field)
 }
 
 /// Returns whether `id` is like `1001.0` or `1.23457E+11`, which data tools make of an integer.
-fn is_converted_integer(id: &str) -> bool {
+pub(crate) fn is_converted_integer(id: &str) -> bool {
     let text = id.replace(',', ".");
     (text.contains("E+") || text.contains("e+") || text.ends_with(".0") || text.ends_with(".00"))
         && text.parse::<f64>().is_ok()

@@ -8,6 +8,7 @@ mod document;
 mod firebase;
 mod json;
 mod keycloak;
+mod list;
 mod rules;
 mod source;
 #[cfg(test)]
@@ -20,6 +21,7 @@ use std::io::{self, BufReader, Chain, Cursor, Read};
 pub use access::AccessRules;
 pub use column::{Column, Fields};
 use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
+pub use list::{ListEntry, ListReader};
 pub use users::{User, UserReader, UserRow};
 
 use self::column::{Cells, RawRow};
@@ -143,12 +145,9 @@ impl<R: Read> RowReader<R> {
     /// Determines the format from the start of `input`, which is UTF-8 unless a byte-order mark
     /// names UTF-16. Fails if a CSV header has a column that `rules` neither knows nor ignores.
     pub fn new(input: R, columns: &'static [Column], rules: AccessRules) -> io::Result<Self> {
-        let mut input =
-            DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
-        let mut start = Vec::new();
-        input.by_ref().take(MAX_ROW_BYTES as u64).read_to_end(&mut start)?;
-        let format = detect_format(&start, columns)?;
-        let mut source = Source::new(BufReader::new(Cursor::new(start).chain(input)));
+        let input = decode_input(input)?;
+        let format = detect_format(input.get_ref().0.get_ref(), columns)?;
+        let mut source = Source::new(BufReader::new(input));
         match &format {
             Format::Document(root) => document::enter_users(&mut source, *root)?,
             Format::Csv(reader) => {
@@ -179,6 +178,14 @@ impl<R: Read> RowReader<R> {
             Format::Finished => Ok(None),
         }
     }
+}
+
+fn decode_input<R: Read>(input: R) -> io::Result<DecodedInput<R>> {
+    let mut input =
+        DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
+    let mut start = Vec::new();
+    input.by_ref().take(MAX_ROW_BYTES as u64).read_to_end(&mut start)?;
+    Ok(Cursor::new(start).chain(input))
 }
 
 fn detect_format(start: &[u8], columns: &'static [Column]) -> io::Result<Format> {

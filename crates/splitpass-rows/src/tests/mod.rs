@@ -1,4 +1,5 @@
 mod access;
+mod list;
 
 use std::time::Duration;
 
