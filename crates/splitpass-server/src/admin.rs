@@ -12,7 +12,7 @@ use splitpass_crypto::{Digest, PublicSigningKey};
 use splitpass_node::NetworkError;
 use splitpass_node::balance::{MoveSurvey, NodeReport};
 use splitpass_node::login::AttemptReport;
-use splitpass_node::shares::{MissingCopies, ShareCounts};
+use splitpass_node::shares::{MissingCopies, OutdatedAccounts, ShareCounts};
 use splitpass_protocol::cluster::{ClusterDocument, NodeAddress};
 use splitpass_protocol::encoding::{DecodeError, encode};
 use splitpass_protocol::store::Store;
@@ -87,6 +87,13 @@ pub enum AdminRequest {
     /// Asks whether the node could take these partitions over from that one. Answered by
     /// [`AdminResponse::Survey`].
     SurveyMove(NodeId, Vec<Partition>),
+    /// Answered by [`AdminResponse::OutdatedAccounts`].
+    ListOutdatedAccounts {
+        /// The lowest key epoch that is not outdated.
+        key_epoch: u32,
+        /// [`OutdatedAccounts::next`] of the previous page.
+        after: Option<AccountId>,
+    },
 }
 
 /// The response to an [`AdminRequest`].
@@ -118,6 +125,8 @@ pub enum AdminResponse {
     Report(NodeReport),
     /// See [`AdminRequest::SurveyMove`].
     Survey(MoveSurvey),
+    /// See [`AdminRequest::ListOutdatedAccounts`].
+    OutdatedAccounts(OutdatedAccounts),
 }
 
 /// A node's readiness, and the progress of takeovers and key rotation.
@@ -216,6 +225,10 @@ async fn serve_request(
         }
         AdminRequest::SurveyMove(source, partitions) => {
             return Ok(AdminResponse::Survey(server.node.survey_move(source, &partitions).await?));
+        }
+        AdminRequest::ListOutdatedAccounts { key_epoch, after } => {
+            let page = server.node.list_outdated_accounts(key_epoch, after).await?;
+            return Ok(AdminResponse::OutdatedAccounts(page));
         }
         AdminRequest::GetCluster => return Ok(get_cluster()),
         AdminRequest::GetPeerCluster(operator, node) => {
@@ -373,6 +386,7 @@ impl AdminRequest {
             | Self::CountShares(..) => None,
             Self::UpdateCluster(_) => Some("update_cluster"),
             Self::GetAttempts(_) => Some("get_attempts"),
+            Self::ListOutdatedAccounts { .. } => Some("list_outdated_accounts"),
             Self::Reload => Some("reload"),
             Self::ApproveReset { .. } => Some("approve_reset"),
             Self::Backup { .. } => Some("backup"),

@@ -7,6 +7,7 @@ mod handover;
 mod helper;
 mod invalid;
 mod messages;
+mod outdated;
 mod pass;
 mod replacement;
 mod replication;
@@ -32,6 +33,7 @@ pub(crate) use self::invalid::{examine_invalid_shares, is_examination_due};
 pub use self::messages::{
     Batch, CopyHolding, Holding, MAX_BATCH_SIZE, PeerRequest, PeerResponse, SignedProof,
 };
+pub use self::outdated::OutdatedAccounts;
 pub(crate) use self::pass::recover_shares;
 pub use self::replacement::RESERVATION_LIFETIME;
 pub use self::replication::ReplicationError;

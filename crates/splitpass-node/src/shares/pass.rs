@@ -71,7 +71,7 @@ pub(super) async fn list_missing_states(
 pub(super) async fn list_states(
     node: &Node,
     partition: Partition,
-    is_selected: fn(ShareStatus) -> bool,
+    is_selected: impl Fn(ShareStatus) -> bool + Copy,
     after: Option<AccountId>,
 ) -> Result<Vec<StateId>, StoreError> {
     let counts = node.records.index.count_by_bucket(get_range(node, partition), |bucket| {

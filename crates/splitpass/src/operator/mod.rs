@@ -4,6 +4,7 @@ mod apply;
 mod attempts;
 mod balance;
 mod data_loss;
+mod outdated;
 mod registrar;
 mod reshard;
 mod rotate;
@@ -64,6 +65,12 @@ enum OperatorCommand {
     },
     /// Rotate the signing, 3DH, HPKE and TLS keys
     Rotate(rotate::RotateArguments),
+    /// Print the accounts whose shares a key rotation has not replaced, as CSV
+    ListOutdatedAccounts {
+        /// The lowest key epoch that is not outdated [default: the one in use]
+        #[arg(long, value_name = "EPOCH")]
+        key_epoch: Option<u32>,
+    },
     /// Publish the transport keys that a cluster from release 0.1.0 lacks
     Upgrade,
     /// Issue new certificates to the nodes and the administrator, under the same TLS root
@@ -132,6 +139,9 @@ pub async fn run(arguments: OperatorArguments) -> Result<()> {
             data_loss::accept_data_loss(open_session().await?, yes).await
         }
         OperatorCommand::Rotate(options) => rotate::run(&arguments.dir, options).await,
+        OperatorCommand::ListOutdatedAccounts { key_epoch } => {
+            outdated::list_outdated_accounts(open_session().await?, key_epoch).await
+        }
         OperatorCommand::Upgrade => {
             let mut session = open_session().await?;
             session.confirm_cluster().await?;

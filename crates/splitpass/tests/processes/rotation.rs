@@ -212,3 +212,29 @@ fn renewed_certificates_load_without_a_restart() {
         .run_client(&["register", "alice", "--operators", "1,2,3"], &[PASSWORD])
         .assert_result("ok");
 }
+
+#[test]
+fn an_operator_lists_the_accounts_that_a_rotation_has_not_reached() {
+    let cluster = TestCluster::start();
+    for username in ["active", "dormant"] {
+        cluster.register(username, PASSWORD).assert_result("ok");
+    }
+    wait_for_records(&cluster, 1, 2);
+    let list_accounts = |options: &[&str]| {
+        administer(&cluster, 1, &[&["list-outdated-accounts"], options].concat())
+    };
+    assert_eq!(list_accounts(&[]), "audit_account_id\n");
+    rotate_keys(&cluster, 1);
+    assert_eq!(list_accounts(&[]).lines().count(), 3);
+    wait_until("a login has refreshed the credential", || {
+        cluster.login("active", PASSWORD).assert_result("ok");
+        fetch_node_status(&cluster, 1)["account_counts_by_key_epoch"]["1"] == 1
+    });
+    let username = splitpass_client::Username::parse("dormant").unwrap();
+    let account = username.derive_account(cluster.read_cluster().get_id());
+    assert_eq!(list_accounts(&[]), format!("audit_account_id\n{account}\n"));
+    assert_eq!(list_accounts(&["--key-epoch=2"]).lines().count(), 3);
+
+    cluster.kill_operator(1);
+    cluster.run_operator(1, &["list-outdated-accounts"]).assert_error("the list lacks");
+}
