@@ -1,8 +1,9 @@
 //! The transfer of a partition's attempts, of which an outsider can create any number.
 //!
 //! The claimant copies them before the fence, in pages of bounded size, and resumes after a failure.
-//! After the fence it asks only for those that the source has recorded or renewed since. The
-//! predecessor's log then replaces the peers', which also has attempts that this operator never answered.
+//! After the fence it asks only for those that the source has recorded or renewed since. The sources are
+//! the peers and the predecessor, whose first page then replaces the peers' entries: those include
+//! attempts that this operator never answered.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,11 +13,13 @@ use parking_lot::Mutex;
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::{AccountId, OperatorIndex, Partition};
 
-use super::import::{Source, increment_account};
+use super::import::{PAGE_TIMEOUT, Source, increment_account};
 use super::messages::AttemptWatermark;
+use super::pass::TakeoverError;
 use super::source::export_page;
-use super::succession::Predecessor;
-use super::{ExportRequest, PeerRequest, PeerResponse};
+use super::succession::{self, Predecessor};
+use super::{ExportRequest, PeerRequest, PeerResponse, call};
+use crate::ownership::SourceRule;
 use crate::pacer::{Pacer, ROW_COST, TABLE_COST};
 use crate::peer::{build_response_error, build_variant_error};
 use crate::{Node, PeerError, login};
@@ -32,8 +35,10 @@ const MIN_COPIED_AGE: Duration = Duration::from_secs(5);
 /// A copy that brought more rows than this is followed by another, up to [`MAX_COPY_COUNT`].
 const MAX_FINAL_ROW_COUNT: usize = 4096;
 const MAX_COPY_COUNT: usize = 4;
+/// A slow predecessor may miss heartbeats for this long, and still be copied from.
+const MAX_PREDECESSOR_SILENCE: Duration = Duration::from_secs(20);
 
-/// How far this process has copied each missing partition from each peer.
+/// How far this process has copied each missing partition from each operator, its own included.
 #[derive(Default)]
 pub(super) struct Copies(Mutex<BTreeMap<(Partition, OperatorIndex), Progress>>);
 
@@ -63,12 +68,44 @@ impl Copies {
 
 /// Copies attempts from `source` until few remain for [`import_remaining`].
 pub(super) async fn copy_attempts(source: &Source<'_>) -> Result<(), PeerError> {
+    copy_pages(source, PAGE_TIMEOUT).await
+}
+
+/// As [`copy_attempts`], from the previous owner of `partition`. Fails if the takeover would fence a
+/// required one without that copy, and could then neither serve nor let it serve.
+pub(super) async fn copy_predecessor_attempts(
+    node: &Arc<Node>,
+    partition: Partition,
+) -> Result<(), TakeoverError> {
+    let (cluster, operator) = (node.get_cluster(), node.operator);
+    let fenced = node.takeover.predecessors.get_predecessor(node, partition);
+    let source = match &fenced {
+        Some(predecessor) => predecessor.build_source(node, partition),
+        None => {
+            let address = node.get_holder(&cluster, operator, partition);
+            let epoch = node.lock_partition(partition).get_epochs().get(operator);
+            Source { node, partition, rule: SourceRule::ThreeServing, operator, address, epoch }
+        }
+    };
+    let id = source.address.id;
+    let is_required = succession::get_required_predecessor(node, partition).is_some();
+    let is_answering = node.is_reachable(operator, id)
+        || is_required && node.measure_silence(operator, id) < MAX_PREDECESSOR_SILENCE;
+    let timeout = succession::select_timeout(node, partition).max(PAGE_TIMEOUT);
+    let result = match id != node.id && is_answering {
+        true => copy_pages(&source, timeout).await.map_err(TakeoverError::from),
+        false => Err(TakeoverError::SilentPredecessor),
+    };
+    if is_required && fenced.is_none() { result } else { Ok(()) }
+}
+
+async fn copy_pages(source: &Source<'_>, timeout: Duration) -> Result<(), PeerError> {
     let copies = &source.node.takeover.attempt_copies;
     let (mut copy_count, mut row_count) = (0, 0);
     let mut progress = copies.get_progress(source);
     while copy_count < MAX_COPY_COUNT {
         let first_account = progress.pending.map_or(source.get_first_account(), |(_, next)| next);
-        let page = import_page(source, first_account, progress.copied, false).await?;
+        let page = import_page(source, first_account, false, timeout).await?;
         let Page { watermark: Some(watermark), next_account, rows } = page else {
             return Ok(());
         };
@@ -91,44 +128,51 @@ pub(super) async fn copy_attempts(source: &Source<'_>) -> Result<(), PeerError> 
 
 /// Imports each attempt of `source` that [`copy_attempts`] has not.
 pub(super) async fn import_remaining(source: &Source<'_>) -> Result<(), PeerError> {
-    let copied = source.node.takeover.attempt_copies.get_progress(source).copied;
-    let mut next_account = Some(source.get_first_account());
+    import_final_pages(source, Some(source.get_first_account()), PAGE_TIMEOUT).await
+}
+
+async fn import_final_pages(
+    source: &Source<'_>,
+    mut next_account: Option<AccountId>,
+    timeout: Duration,
+) -> Result<(), PeerError> {
     while let Some(first_account) = next_account {
-        next_account = import_page(source, first_account, copied, true).await?.next_account;
+        next_account = import_page(source, first_account, true, timeout).await?.next_account;
     }
     Ok(())
 }
 
-/// Returns the first page of the fenced `predecessor`, unless that fails or has lost data meanwhile.
+/// Returns the whole first page of the fenced `predecessor`, and imports its later attempts that
+/// [`copy_predecessor_attempts`] has not.
 pub(super) async fn fetch_predecessor_log(
     node: &Arc<Node>,
     partition: Partition,
     predecessor: &Predecessor,
-) -> Option<Page> {
+) -> Result<Page, PeerError> {
     let source = predecessor.build_source(node, partition);
-    let fetch_log = async {
-        let page = fetch_page(&source, source.get_first_account(), None, true).await.ok()?;
-        predecessor.fetch_operator_state(node, partition).await.ok()?;
-        Some(page)
-    };
-    node.environment
-        .run_with_timeout(super::succession::select_timeout(node, partition), fetch_log)
-        .await?
+    let timeout = succession::select_timeout(node, partition);
+    let page = fetch_page(&source, source.get_first_account(), None, true, timeout).await?;
+    import_final_pages(&source, page.next_account, timeout.max(PAGE_TIMEOUT)).await?;
+    Ok(page)
 }
 
-/// Replaces the entries of the accounts that the predecessor's `page` covers, in at most
-/// [`MAX_FINAL_ROW_COUNT`] rows. The node does not serve `partition`.
+/// Imports the predecessor's first `page`. If that `is_complete`, it replaces the entries of the accounts
+/// that it covers, in at most [`MAX_FINAL_ROW_COUNT`] rows. The node does not serve `partition`.
 pub(super) async fn import_predecessor_log(
     node: &Node,
     partition: Partition,
     page: Page,
+    is_complete: bool,
 ) -> Result<(), PeerError> {
-    // After a failure, the next try must copy the deleted entries again.
-    node.takeover.attempt_copies.remove_partition(partition);
-    let accounts = partition.get_account_range(node.get_cluster().get_settings().partition_count);
-    let is_covered = |account: &AccountId| page.next_account.is_none_or(|next| *account < next);
-    node.store.wait_for_capacity().await;
-    login::delete_attempts(node, accounts, MAX_FINAL_ROW_COUNT, is_covered)?;
+    if is_complete {
+        // After a failure, the next try must copy the deleted entries again.
+        node.takeover.attempt_copies.remove_partition(partition);
+        let partition_count = node.get_cluster().get_settings().partition_count;
+        let accounts = partition.get_account_range(partition_count);
+        let is_covered = |account: &AccountId| page.next_account.is_none_or(|next| *account < next);
+        node.store.wait_for_capacity().await;
+        login::delete_attempts(node, accounts, MAX_FINAL_ROW_COUNT, is_covered)?;
+    }
     import_rows(node, &page.rows).await
 }
 
@@ -142,14 +186,15 @@ async fn import_rows(node: &Node, rows: &[login::ExportedAttempts]) -> Result<()
     Ok(())
 }
 
-/// As [`fetch_page`], and imports the page.
+/// Fetches and imports a page, without the entries of the last complete copy.
 async fn import_page(
     source: &Source<'_>,
     first_account: AccountId,
-    copied: Option<AttemptWatermark>,
     is_final: bool,
+    timeout: Duration,
 ) -> Result<Page, PeerError> {
-    let page = fetch_page(source, first_account, copied, is_final).await?;
+    let copied = source.node.takeover.attempt_copies.get_progress(source).copied;
+    let page = fetch_page(source, first_account, copied, is_final, timeout).await?;
     import_rows(source.node, &page.rows).await?;
     Ok(page)
 }
@@ -159,11 +204,12 @@ async fn fetch_page(
     first_account: AccountId,
     copied: Option<AttemptWatermark>,
     is_final: bool,
+    timeout: Duration,
 ) -> Result<Page, PeerError> {
     let export = source.build_export_request(first_account);
     let request = PeerRequest::ExportNewAttempts { export, copied, is_final };
     let PeerResponse::NewAttempts { rows, next_account, watermark } =
-        source.request_page(request).await?
+        call(source.node, source.operator, source.address, request, timeout).await?
     else {
         return Err(build_variant_error());
     };
@@ -176,13 +222,16 @@ async fn fetch_page(
 
 /// Answers [`PeerRequest::ExportNewAttempts`].
 pub(super) async fn export_new_attempts(
-    node: &Node,
+    node: &Arc<Node>,
     sender: OperatorIndex,
     export: ExportRequest,
     copied: Option<AttemptWatermark>,
     is_final: bool,
 ) -> Result<PeerResponse, Refusal> {
-    let watermark = read_watermark(node, &export.first_account);
+    if sender == node.operator && is_final {
+        import_for_successor(node, export).await?;
+    }
+    let watermark = read_watermark(node, sender, &export.first_account);
     let min_expiry = copied
         .zip(watermark)
         .filter(|(old, new)| (old.process_nonce, old.epoch) == (new.process_nonce, new.epoch))
@@ -216,13 +265,49 @@ pub(super) async fn export_new_attempts(
     Ok(PeerResponse::NewAttempts { rows, next_account, watermark })
 }
 
-/// Returns `None` unless the node serves the partition of `account`, because an import can add
-/// entries of any age.
-fn read_watermark(node: &Node, account: &AccountId) -> Option<AttemptWatermark> {
+/// Completes the copy from this node's own predecessor, if this node claimed `export.source_epoch` and
+/// never served it. The successor knows of no earlier owner. Each such step lowers the epoch.
+async fn import_for_successor(node: &Arc<Node>, export: ExportRequest) -> Result<(), Refusal> {
+    let partition = node.get_partition(&export.first_account);
+    let predecessors = &node.takeover.predecessors;
+    let Some(predecessor) = predecessors.get_by_claim_epoch(partition, export.source_epoch) else {
+        return Ok(());
+    };
+    let source = predecessor.build_source(node, partition);
+    let id = source.address.id;
+    let is_required = succession::is_required(node, partition, id);
+    if export.first_account != source.get_first_account()
+        || !is_required && !node.is_reachable(node.operator, id)
+    {
+        return Ok(());
+    }
+    let import = async {
+        // It may have missed the claim, and still serve.
+        let request = PeerRequest::AnnounceClaim(predecessor.claim.clone());
+        source.request_page(request).await?;
+        copy_attempts(&source).await?;
+        import_remaining(&source).await
+    };
+    match import.await {
+        Err(error) if is_required => {
+            Err(Refusal::NotReady(format!("cannot copy the attempts of node {}: {error}", id.0)))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Returns `None` unless the node serves the partition of `account`, or is the fenced predecessor of
+/// `sender`. Otherwise an import can add entries of any age.
+fn read_watermark(
+    node: &Node,
+    sender: OperatorIndex,
+    account: &AccountId,
+) -> Option<AttemptWatermark> {
     let attempt_lifetime = node.get_cluster().get_settings().get_attempt_lifetime();
     // A start computes its entry's expiry and stores the entry under this lock.
     let guard = node.lock_account(account);
-    let epoch = guard.check_serving().ok()?.get(node.operator);
+    let fenced_epoch = guard.get_fenced_epoch().filter(|_| sender == node.operator);
+    let epoch = fenced_epoch.or_else(|| Some(guard.check_serving().ok()?.get(node.operator)))?;
     let expiry = (node.get_aging_time() + attempt_lifetime).saturating_sub(MIN_COPIED_AGE);
     let (process_nonce, expiry_ms) = (node.takeover.process_nonce, expiry.as_millis() as u64);
     Some(AttemptWatermark { process_nonce, epoch, expiry_ms })

@@ -25,13 +25,13 @@ pub(super) type DetectionTimes = Mutex<BTreeMap<DamagedRange, Duration>>;
 /// Tries once to repair each damaged range, and then to take over the missing partitions. The two
 /// must not overlap: a takeover would count on rows that a repair is about to give up.
 pub(super) async fn run_pass(node: Arc<Node>) {
-    let clear_epoch = |partition| node.lock_partition(partition).clear_fenced_epoch();
-    let results: Vec<_> = iter_partitions(&node.get_cluster()).map(clear_epoch).collect();
+    let ranges = node.store.list_damaged_ranges();
+    // A repair may wait for peers, and a successor must not count on its rows meanwhile.
+    let results: Vec<_> = ranges.iter().map(|range| clear_fenced_epochs(&node, range)).collect();
     if let Some(error) = results.into_iter().find_map(Result::err) {
         tracing::warn!(%error, "a corrupt row is not replaced yet");
         return;
     }
-    let ranges = node.store.list_damaged_ranges();
     node.takeover.detection_times.lock().retain(|range, _| ranges.contains(range));
     for range in &ranges {
         if let Err(error) = repair_range(&node, range).await {
@@ -44,16 +44,7 @@ pub(super) async fn run_pass(node: Arc<Node>) {
 }
 
 async fn repair_range(node: &Node, range: &DamagedRange) -> Result<(), TakeoverError> {
-    let partition_count = node.get_cluster().get_settings().partition_count;
-    let list_parts = || {
-        let buckets = BucketRange::from_damaged_range(range);
-        iter_partitions(&node.get_cluster()).filter_map(move |partition| {
-            let part =
-                BucketRange::from_partition(partition, partition_count).intersect(buckets)?;
-            Some((partition, part))
-        })
-    };
-    let list_partitions = || list_parts().map(|(partition, _)| partition).collect();
+    let list_partitions = || iter_parts(node, range).map(|(partition, _)| partition).collect();
     match range.table {
         // Comparisons of digests cover the feed, and the loss of the others only refuses more.
         Table::Feed | Table::Confirmations | Table::Approvals => {}
@@ -65,20 +56,52 @@ async fn repair_range(node: &Node, range: &DamagedRange) -> Result<(), TakeoverE
             if may_lack_both_rows(node, range)? {
                 give_up_partitions(node, list_partitions()).await?;
             }
-            for (partition, part) in list_parts() {
-                repair::replace_partial_records(node, part, is_complete(node, partition)).await?;
+            for (partition, part) in iter_parts(node, range) {
+                let is_complete = is_complete(node, partition);
+                // A claim may have come since the pass began.
+                node.lock_partition(partition).clear_fenced_epoch()?;
+                repair::replace_partial_records(node, part, is_complete).await?;
             }
         }
     }
     if range.table == Table::Attempts {
         // The lost rows may have come from a takeover's copy.
-        list_parts().for_each(|(it, _)| node.takeover.attempt_copies.remove_partition(it));
+        iter_parts(node, range)
+            .for_each(|(it, _)| node.takeover.attempt_copies.remove_partition(it));
     }
     node.store.flush().await?;
     // A crash before the range is cleared repeats the repair, and this line.
     tracing::info!(target: "audit", table = ?range.table, "corrupt row replaced");
     node.persist_audit_lines().await;
     Ok(node.store.clear_damaged_range(range)?)
+}
+
+/// Iterates over the partitions that `range` of a table of accounts overlaps, and their buckets in it.
+fn iter_parts(
+    node: &Node,
+    range: &DamagedRange,
+) -> impl Iterator<Item = (Partition, BucketRange)> + use<> {
+    let (cluster, buckets) = (node.get_cluster(), BucketRange::from_damaged_range(range));
+    let partition_count = cluster.get_settings().partition_count;
+    iter_partitions(&cluster).filter_map(move |partition| {
+        Some((
+            partition,
+            BucketRange::from_partition(partition, partition_count).intersect(buckets)?,
+        ))
+    })
+}
+
+/// Ends this node's role as a complete predecessor of the partitions whose state `range` may have held.
+fn clear_fenced_epochs(node: &Node, range: &DamagedRange) -> Result<(), StoreError> {
+    match range.table {
+        // A node that serves continues without these rows too.
+        Table::Feed | Table::Confirmations | Table::Approvals | Table::Metadata => Ok(()),
+        Table::Attempts | Table::Instances | Table::Logins | Table::Records | Table::Digests => {
+            // Each takes effect in memory even if the store refuses it.
+            let clear_epoch = |(partition, _)| node.lock_partition(partition).clear_fenced_epoch();
+            Vec::from_iter(iter_parts(node, range).map(clear_epoch)).into_iter().collect()
+        }
+    }
 }
 
 fn have_attempts_expired(node: &Node, range: &DamagedRange) -> bool {
@@ -122,7 +145,8 @@ pub(super) async fn give_up_partitions(
         guard.set_leaving_for(Duration::ZERO);
         match guard.get_row().data {
             DataState::Complete => guard.set_data_state(DataState::Incomplete)?,
-            _ => guard.write_if_dirty()?,
+            // A claim may have come during the probes.
+            _ => guard.clear_fenced_epoch()?,
         }
     }
     Ok(())

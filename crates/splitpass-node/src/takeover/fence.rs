@@ -15,7 +15,10 @@ use super::pass::{
     REQUEST_TIMEOUT, TakeoverError, collect_quorum, list_reachable_peers, record_reported_claims,
 };
 use super::precopy::Sources;
-use super::{PeerRequest, PeerResponse, approval_copies, attempts, call, succession};
+use super::succession::Predecessor;
+use super::{
+    OperatorState, PeerRequest, PeerResponse, approval_copies, attempts, call, succession,
+};
 use crate::ownership::{SignedClaim, SourceRule};
 use crate::peer::{build_response_error, build_variant_error};
 use crate::records::{AuditEvent, StagedEvent};
@@ -83,26 +86,32 @@ async fn transfer_and_serve<F: Future<Output = Result<u32, PeerError>>>(
         has_current_quorum(rule, sources, node.lock_partition(partition).get_epochs())
     });
     let fetch_own_state = async {
-        let is_required = || succession::get_required_predecessor(node, partition).is_some();
-        if let Some(predecessor) = node.takeover.predecessors.get_predecessor(node, partition) {
-            match predecessor.fetch_operator_state(node, partition).await {
-                Ok(state) => {
-                    let log = attempts::fetch_predecessor_log(node, partition, &predecessor).await;
-                    // The predecessor may itself have had copies left to fetch.
-                    return (log.is_some() || !is_required()).then_some((Some(state), log, None));
+        let (state, log) = match node.takeover.predecessors.get_predecessor(node, partition) {
+            Some(predecessor) => match fetch_predecessor_state(node, partition, &predecessor).await
+            {
+                (_, Err(_)) if succession::get_required_predecessor(node, partition).is_some() => {
+                    return None;
                 }
-                Err(error) if is_required() && !succession::is_state_lost(&error) => return None,
-                Err(_) => {}
-            }
-        }
-        Some((None, None, approval_copies::fetch_copies(node, partition, signed).await))
+                (state, log) => (state, log.ok()),
+            },
+            None => (None, None),
+        };
+        let copies = match state {
+            // The predecessor may itself have had copies left to fetch.
+            Some(_) => None,
+            None => approval_copies::fetch_copies(node, partition, signed).await,
+        };
+        Some((state, log, copies))
     };
     let transfers = node.environment.run_with_timeout(FENCE_TIMEOUT, transfers);
     let (result, own_state) = join(transfers, fetch_own_state).await;
     let sources = result.ok_or(TakeoverError::Timeout("claim"))??;
-    let (operator_state, log, copies) = own_state.ok_or(TakeoverError::SilentPredecessor)?;
-    if let Some(log) = log {
-        attempts::import_predecessor_log(node, partition, log).await?;
+    let Some((operator_state, log, copies)) = own_state else {
+        node.takeover.predecessors.record_failure(node, partition);
+        return Err(TakeoverError::SilentPredecessor);
+    };
+    if let Some((page, is_complete)) = log {
+        attempts::import_predecessor_log(node, partition, page, is_complete).await?;
     }
     if copies.is_none() {
         node.takeover.approval_repair.add_partition(partition, signed);
@@ -120,6 +129,27 @@ async fn transfer_and_serve<F: Future<Output = Result<u32, PeerError>>>(
     .await;
     takeovers.unsynced_count.fetch_sub(1, SeqCst);
     result
+}
+
+/// Fences `predecessor`. Returns its state, the first page of its attempts, and whether it has lost none
+/// of them. Those that remain after a loss count too, so they are fetched even without the state.
+async fn fetch_predecessor_state(
+    node: &Arc<Node>,
+    partition: Partition,
+    predecessor: &Predecessor,
+) -> (Option<OperatorState>, Result<(attempts::Page, bool), PeerError>) {
+    let fetch_state = async || match predecessor.fetch_operator_state(node, partition).await {
+        Err(error) if succession::is_state_lost(&error) => Ok(None),
+        result => result.map(Some),
+    };
+    let state = match fetch_state().await {
+        Ok(state) => state,
+        Err(error) => return (None, Err(error)),
+    };
+    let log = attempts::fetch_predecessor_log(node, partition, predecessor).await;
+    // Its data may have been damaged meanwhile.
+    let is_complete = log.is_ok() && state.is_some() && matches!(fetch_state().await, Ok(Some(_)));
+    (state, log.map(|page| (page, is_complete)))
 }
 
 fn begin_serving(

@@ -14,7 +14,7 @@ use crate::ownership::SourceRule;
 use crate::peer::{build_response_error, build_variant_error};
 use crate::{Node, PeerError, paxos, repair};
 
-const PAGE_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const PAGE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A node that holds `partition` under `rule` and its operator's `epoch`, or one of this operator.
 pub(super) struct Source<'a> {

@@ -101,6 +101,8 @@ pub(super) async fn copy_partition(
     let result = node.environment.run_with_timeout(COPY_TIMEOUT, copies).await;
     result.ok_or(TakeoverError::Timeout("copy"))??;
 
+    attempts::copy_predecessor_attempts(node, partition).await?;
+
     // The previous owner offers its shares again before it deletes them, so a failure only leaves
     // this operator absent for some accounts until then.
     let cluster = node.get_cluster();

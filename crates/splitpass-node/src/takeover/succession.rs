@@ -28,8 +28,13 @@ use crate::{NetworkError, Node, NodeParameters, PeerError, StoreOrigin, records}
 
 /// A takeover waits once for a silent predecessor this long, while the operator is absent.
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(1);
-/// The same if it must not do without the predecessor, whose silence then costs another claim.
+/// The same if it must not do without the predecessor, whose silence then costs another claim. Each
+/// failure doubles it, up to [`MAX_PREDECESSOR_TIMEOUT`].
 const REQUIRED_PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(8);
+const MAX_PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(64);
+/// A predecessor that still serves this long after three peers granted the claim has been cut off for
+/// as long as one that a balancer lists as lost.
+const MAX_FENCE_DELAY: Duration = Duration::from_secs(300);
 /// The most approvals, and the most tickets, in one response: about 3.5 MB together.
 const MAX_ROW_COUNT: usize = 16_384;
 const ROW_PREFIX: &[u8] = b"recovery/predecessor/";
@@ -40,6 +45,18 @@ pub(super) struct Predecessors {
     by_partition: Mutex<BTreeMap<Partition, Predecessor>>,
     /// The nodes that did not answer the last request for their state.
     silent_nodes: Mutex<BTreeSet<NodeId>>,
+    /// The partitions whose takeover lacks only the required predecessor's state.
+    waits: Mutex<BTreeMap<Partition, Wait>>,
+}
+
+/// A restart begins it again.
+#[derive(Clone, Copy)]
+struct Wait {
+    /// See [`Predecessor::epoch`].
+    epoch: u32,
+    /// The monotonic time of the first failure.
+    start_time: Duration,
+    failure_count: u32,
 }
 
 /// A value in [`Table::Metadata`].
@@ -101,6 +118,31 @@ impl Predecessors {
         let last_claim = guard.get_row().claims[node.operator.to_offset()].as_ref();
         self.by_partition.lock().get(&partition).filter(|it| Some(&it.claim) == last_claim).cloned()
     }
+
+    /// Returns the predecessor if this store has claimed `partition` under `epoch` and never served it.
+    pub(super) fn get_by_claim_epoch(
+        &self,
+        partition: Partition,
+        epoch: u32,
+    ) -> Option<Predecessor> {
+        let is_claimed = |it: &&Predecessor| it.epoch < epoch && epoch <= it.claim.claim.epoch;
+        self.by_partition.lock().get(&partition).filter(is_claimed).cloned()
+    }
+
+    /// Notes that three peers have granted the claim to `partition`, and its predecessor has failed.
+    pub(super) fn record_failure(&self, node: &Node, partition: Partition) {
+        let Some(Predecessor { epoch, .. }) = self.get_predecessor(node, partition) else { return };
+        let start_time = node.environment.get_monotonic_time();
+        let wait = self.get_wait(node, partition);
+        let mut wait = wait.unwrap_or(Wait { epoch, start_time, failure_count: 0 });
+        wait.failure_count = wait.failure_count.saturating_add(1);
+        self.waits.lock().insert(partition, wait);
+    }
+
+    fn get_wait(&self, node: &Node, partition: Partition) -> Option<Wait> {
+        let wait = self.waits.lock().get(&partition).copied()?;
+        (self.get_predecessor(node, partition)?.epoch == wait.epoch).then_some(wait)
+    }
 }
 
 /// Returns the epoch of the claim that the predecessor of `partition` could complete.
@@ -118,23 +160,41 @@ pub(crate) fn get_previous_owner(node: &Node, cluster: &Cluster, partition: Part
 ///
 /// Otherwise whoever can make a node slow, and then silent for a second, would make its operator forget
 /// the attempts that only it and two liars knew. An administrator's resharding has no placement.
+///
+/// The wait ends once all the attempts of a fenced predecessor have expired.
 pub(super) fn get_required_predecessor(node: &Node, partition: Partition) -> Option<NodeId> {
     let cluster = node.get_cluster();
-    let (entry, id) =
-        (cluster.get_operator(node.operator), get_previous_owner(node, &cluster, partition));
-    let is_lost = entry.get_placement()?.get_lost_node(partition) == Some(id);
-    (!is_lost && id != node.id && entry.get_node(id).is_some()).then_some(id)
+    let max_duration = cluster.get_settings().get_attempt_lifetime() + MAX_FENCE_DELAY;
+    let wait = node.takeover.predecessors.get_wait(node, partition);
+    let now = node.environment.get_monotonic_time();
+    let id = get_previous_owner(node, &cluster, partition);
+    (wait.is_none_or(|it| now < it.start_time + max_duration) && is_required(node, partition, id))
+        .then_some(id)
 }
 
-/// Returns how long a step of the takeover of `partition` waits for the predecessor.
+/// Returns whether a placement forbids a takeover of `partition` without the previous owner `id`.
+pub(super) fn is_required(node: &Node, partition: Partition, id: NodeId) -> bool {
+    let cluster = node.get_cluster();
+    let entry = cluster.get_operator(node.operator);
+    entry.get_placement().is_some_and(|it| it.get_lost_node(partition) != Some(id))
+        && id != node.id
+        && entry.get_node(id).is_some()
+}
+
+/// Returns how long a request of the takeover of `partition` waits for the predecessor.
 pub(super) fn select_timeout(node: &Node, partition: Partition) -> Duration {
-    get_required_predecessor(node, partition)
-        .map_or(PREDECESSOR_TIMEOUT, |_| REQUIRED_PREDECESSOR_TIMEOUT)
+    if get_required_predecessor(node, partition).is_none() {
+        return PREDECESSOR_TIMEOUT;
+    }
+    let wait = node.takeover.predecessors.get_wait(node, partition);
+    let factor = 2_u32.saturating_pow(wait.map_or(0, |it| it.failure_count));
+    REQUIRED_PREDECESSOR_TIMEOUT.saturating_mul(factor).min(MAX_PREDECESSOR_TIMEOUT)
 }
 
 /// Must precede the service of `partition`. It takes effect in memory even if it fails.
 pub(crate) fn remove_predecessor(node: &Node, partition: Partition) -> Result<(), StoreError> {
     node.takeover.predecessors.by_partition.lock().remove(&partition);
+    node.takeover.predecessors.waits.lock().remove(&partition);
     let mut batch = WriteBatch::default();
     batch.delete(Table::Metadata, &build_row_key(partition));
     node.store.write(batch).map(drop)

@@ -28,8 +28,8 @@ use splitpass_node::{PeerRequest, StoreOrigin, ownership, takeover};
 use splitpass_protocol::cluster::{NodeAddress, OperatorChange};
 use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::message::{Refusal, StartResponse};
-use splitpass_protocol::store::Table;
-use splitpass_protocol::{NodeId, OperatorIndex, Partition};
+use splitpass_protocol::store::{Store as _, Table, WriteBatch};
+use splitpass_protocol::{AccountId, NodeId, OperatorIndex, Partition};
 use splitpass_sim::guesser::{Guess, Guesser};
 use splitpass_sim::{Call, Host, NodeName, Simulation, SimulationConfig};
 
@@ -114,6 +114,26 @@ async fn send_guess(guess: &mut Guess, operator: u8) -> Result<StartResponse, Re
 
 async fn is_refusing(simulation: &Simulation, operator: u8) -> bool {
     matches!(send_guess(&mut prepare_guess(simulation), operator).await, Err(Refusal::NotReady(_)))
+}
+
+/// Gives `operator` the entries that guesses with a false device proof leave for `account_count`
+/// unknown accounts at the start of partition 0.
+fn write_attempt_rows(simulation: &Simulation, operator: u8, account_count: u32, entry_count: u8) {
+    let mut batch = WriteBatch::default();
+    for index in 0..account_count {
+        let mut account = AccountId([0; 32]);
+        account.0[..4].copy_from_slice(&index.to_be_bytes());
+        // The fields of an entry: key, class, proof, expiry_ms and is_renewed.
+        let build_entry = |attempt| {
+            // The operators have all attempts but one in common.
+            let attempt = attempt + operator;
+            let proof = (1_u8, [0_u8; 32], [0_u8; 64], 0_u64);
+            (([attempt; 32], 0_u64), 0_u8, proof, 3_600_000_u64, false)
+        };
+        let entries: Vec<_> = (0..entry_count).map(build_entry).collect();
+        batch.put(Table::Attempts, &account.0, &entries);
+    }
+    simulation.get_disk(get_name(operator)).write(batch).expect("the disk works");
 }
 
 fn count_rows(simulation: &Simulation, name: NodeName, table: Table) -> usize {

@@ -1,5 +1,6 @@
 //! Moving partitions between the nodes of one operator, under load.
 
+mod placement;
 mod predecessor;
 
 use std::cell::Cell;

@@ -1,7 +1,7 @@
 //! What a successor takes from the node that it fences.
 
 use splitpass_client_core::RecoveryCode;
-use splitpass_protocol::AccountId;
+use splitpass_node::NetworkError;
 
 use super::*;
 
@@ -75,6 +75,68 @@ fn resharding_beside_two_lost_disks_completes_after_a_restart_of_a_remaining_pee
         assert!(is_serving.await, "the partition needs accept-data-loss");
         simulation.wait_until_ready().await;
         assert_eq!(log_in(simulation, &[1, 2, 3], OLD_PASSWORD).await, "ok");
+    });
+}
+
+#[test]
+fn predecessor_is_a_source_of_each_partition_that_its_corrupt_rows_do_not_affect() {
+    for (table, expected_count) in [(Table::Feed, 4), (Table::Metadata, 4), (Table::Attempts, 3)] {
+        let simulation = &start_with_account(1);
+        write_attempt_rows(simulation, 1, 3, 1);
+        simulation.block_on(async {
+            fence_first_node(simulation).await;
+            wipe_nodes(simulation, &[2, 3]);
+            let disk = simulation.get_disk(get_name(1));
+            let rows = disk.list_rows(table);
+            disk.corrupt_row(table, &rows[rows.len() / 2].0);
+            simulation.sleep(5 * SECOND).await;
+            simulation.network.clear_interceptor();
+            simulation.sleep(2 * MINUTE).await;
+            let served_count = simulation.get_node(OWNERS[0]).list_served_partitions().len();
+            assert_eq!(served_count, expected_count, "{table:?}");
+        });
+    }
+}
+
+#[test]
+fn predecessor_that_is_fenced_while_it_repairs_a_corrupt_row_is_no_source() {
+    let simulation = &start_with_account(1);
+    write_attempt_rows(simulation, 1, 3, 1);
+    simulation.block_on(async {
+        add_node(simulation, OWNERS[0], &[1]);
+        simulation.sleep(5 * SECOND).await;
+        // The repair's probes are answered only after the claim.
+        let (sender, receiver) = futures::channel::oneshot::channel::<()>();
+        let fence = receiver.shared();
+        simulation.network.set_interceptor(move |network, call| match decode_peer_call(&call) {
+            Some((_, request)) if is_claim(&request) => {
+                futures::future::ready(Err(NetworkError("rejected".to_owned()))).boxed()
+            }
+            Some((name, PeerRequest::Takeover(takeover::PeerRequest::Probe(..))))
+                if name == get_name(1) =>
+            {
+                join(network.transmit(call), fence.clone()).map(|it| it.0).boxed()
+            }
+            _ => network.transmit(call),
+        });
+        let disk = simulation.get_disk(get_name(1));
+        disk.corrupt_row(Table::Attempts, &disk.list_rows(Table::Attempts)[1].0);
+        simulation.sleep(3 * SECOND / 2).await;
+        // Only the repair that is in progress now knows of the lost row.
+        disk.clear_damaged_range(&disk.list_damaged_ranges()[0]).expect("the disk works");
+        assign_partitions(simulation, OWNERS[0].operator, &[2]);
+        simulation.publish_cluster((*simulation.get_cluster()).clone());
+        let is_fenced = || simulation.get_node(get_name(1)).list_served_partitions().is_empty();
+        assert!(simulation.wait_until(3 * SECOND / 2, is_fenced).await);
+        drop(sender);
+        simulation.sleep(SECOND / 10).await;
+        wipe_nodes(simulation, &[2, 3]);
+        simulation.network.clear_interceptor();
+        simulation.sleep(2 * MINUTE).await;
+        assert_eq!(
+            simulation.get_node(OWNERS[0]).list_served_partitions(),
+            [1, 2, 3].map(Partition)
+        );
     });
 }
 

@@ -4,32 +4,15 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use splitpass_node::{MAX_PEER_MESSAGE_BYTES, NetworkError};
-use splitpass_protocol::AccountId;
 use splitpass_protocol::cluster::{Settings, SignedUpdate};
-use splitpass_protocol::store::{Store as _, WriteBatch};
 use splitpass_sim::NetworkConditions;
 
 use super::*;
 
-/// Gives operators 1 and 2 the entries that guesses with a false device proof leave for
-/// `account_count` unknown accounts of partition 0.
+/// Calls [`write_attempt_rows`] for operators 1 and 2, and lets the entries age.
 fn store_attempts(simulation: &Simulation, account_count: u32, entry_count: u8) {
     for operator in [1, 2] {
-        let mut batch = WriteBatch::default();
-        for index in 0..account_count {
-            let mut account = AccountId([0; 32]);
-            account.0[..4].copy_from_slice(&index.to_be_bytes());
-            // The fields of an entry: key, class, proof, expiry_ms and is_renewed.
-            let build_entry = |attempt| {
-                // The operators have all attempts but one in common.
-                let attempt = attempt + operator;
-                let proof = (1_u8, [0_u8; 32], [0_u8; 64], 0_u64);
-                (([attempt; 32], 0_u64), 0_u8, proof, 3_600_000_u64, false)
-            };
-            let entries: Vec<_> = (0..entry_count).map(build_entry).collect();
-            batch.put(Table::Attempts, &account.0, &entries);
-        }
-        simulation.get_disk(get_name(operator)).write(batch).expect("the disk works");
+        write_attempt_rows(simulation, operator, account_count, entry_count);
     }
     simulation.advance_time(10 * SECOND);
 }

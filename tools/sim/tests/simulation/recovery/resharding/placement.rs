@@ -1,0 +1,267 @@
+//! A balancer's moves must keep every attempt of the previous owner.
+//!
+//! Only operator 1 sees these guesses, as if two liars had evaluated them too.
+
+use splitpass_protocol::cluster::{Placement, ShardRange};
+use splitpass_sim::NetworkConditions;
+
+use super::*;
+
+const PARTITION: Partition = Partition(0);
+/// The rows of a flood, which fill five pages.
+const FLOOD_ROW_COUNT: u32 = 30_000;
+
+/// Operator 1 has three nodes, of which node 1 owns all partitions.
+struct Fixture {
+    simulation: Simulation,
+    /// An account of [`PARTITION`] that follows the rows of [`write_attempt_rows`].
+    username: String,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        Self::with_guess_window(3600)
+    }
+
+    fn with_guess_window(guess_window_s: u32) -> Self {
+        let mut config = SimulationConfig::default();
+        config.settings.guess_window_s = guess_window_s;
+        let simulation = Simulation::with_config(1, config);
+        let cluster = simulation.get_cluster();
+        let is_in_partition = |name: &String| {
+            cluster.get_partition(&AccountId::derive(cluster.get_id(), name)) == PARTITION
+        };
+        let username = (0..).map(|index| format!("user{index}")).find(is_in_partition);
+        let username = username.expect("the range is unbounded");
+        simulation.block_on(register_account(&simulation, &username));
+        [2, 3].into_iter().for_each(|id| add_node(&simulation, NodeName::new(1, id), &[1]));
+        simulation.publish_cluster((*simulation.get_cluster()).clone());
+        simulation.advance_time(5 * SECOND);
+        Self { simulation, username }
+    }
+
+    fn publish_move(&self, id: u16) {
+        let range = ShardRange { first: PARTITION, last: PARTITION, node: NodeId(id) };
+        let placement = Placement { moved_ranges: vec![range], ..Placement::default() };
+        let keys = self.simulation.get_keys(get_name(1).operator);
+        let cluster = self.simulation.get_cluster().set_placement(&keys, &placement);
+        self.simulation.publish_cluster(cluster.expect("the placement is valid"));
+    }
+
+    fn is_served_by(&self, id: u16) -> bool {
+        self.simulation.get_node(NodeName::new(1, id)).list_served_partitions().contains(&PARTITION)
+    }
+
+    async fn wait_until_fenced(&self) {
+        assert!(self.simulation.wait_until(MINUTE, || !self.is_served_by(1)).await);
+    }
+
+    async fn wait_until_served_by(&self, id: u16, timeout: Duration) {
+        let is_served = self.simulation.wait_until(timeout, || self.is_served_by(id)).await;
+        assert!(is_served, "node {id} does not serve within {timeout:?}");
+    }
+
+    /// Sends `count` guesses to operator 1, and returns how many it evaluates.
+    async fn count_evaluations(&self, count: usize) -> usize {
+        let guesser =
+            Guesser::new(self.simulation.get_cluster(), self.simulation.create_client_driver());
+        let mut evaluation_count = 0;
+        for _ in 0..count {
+            let mut guess = guesser.prepare_guess(&self.username, "wrong");
+            match send_guess(guess.as_mut().expect("the input is valid"), 1).await {
+                Ok(_) => evaluation_count += 1,
+                Err(Refusal::Throttled { .. } | Refusal::Busy) => {}
+                Err(refusal) => panic!("{refusal}"),
+            }
+        }
+        evaluation_count
+    }
+
+    /// Fills the limit with entries of which half are too young for the copy before the fence.
+    async fn exhaust_guesses(&self) {
+        let count = PUBLIC_ATTEMPT_COUNT / 2;
+        assert_eq!(self.count_evaluations(count).await, count);
+        self.simulation.sleep(10 * SECOND).await;
+        assert_eq!(self.count_evaluations(count + 1).await, count);
+    }
+
+    async fn count_freed_guesses(&self) -> usize {
+        self.count_evaluations(PUBLIC_ATTEMPT_COUNT).await
+    }
+
+    /// Drops the requests to node 1 for which `is_dropped` holds.
+    fn drop_requests(&self, is_dropped: fn(&takeover::PeerRequest) -> bool) {
+        drop_peer_requests(&self.simulation, move |_, receiver, request| {
+            receiver == get_name(1)
+                && matches!(request, PeerRequest::Takeover(it) if is_dropped(it))
+        });
+    }
+}
+
+fn is_export(request: &takeover::PeerRequest) -> bool {
+    matches!(request, takeover::PeerRequest::ExportNewAttempts { .. })
+}
+
+fn is_final_export(request: &takeover::PeerRequest) -> bool {
+    matches!(request, takeover::PeerRequest::ExportNewAttempts { is_final: true, .. })
+}
+
+fn is_state_request(request: &takeover::PeerRequest) -> bool {
+    matches!(request, takeover::PeerRequest::Succeed { .. })
+}
+
+#[test]
+fn flood_of_unknown_names_frees_no_guess_and_is_copied_before_the_fence() {
+    let fixture = Fixture::new();
+    let simulation = &fixture.simulation;
+    write_attempt_rows(simulation, 1, FLOOD_ROW_COUNT, 1);
+    let (minimum_delay, maximum_delay) = (SECOND / 100, SECOND / 100);
+    let conditions = NetworkConditions { minimum_delay, maximum_delay, ..Default::default() };
+    simulation.network.set_conditions(conditions);
+    let final_page_count = Arc::new(AtomicUsize::new(0));
+    let page_count = Arc::clone(&final_page_count);
+    drop_peer_requests(simulation, move |_, receiver, request| {
+        let is_page = matches!(request, PeerRequest::Takeover(it) if is_final_export(it));
+        page_count.fetch_add(usize::from(is_page && receiver == get_name(1)), Relaxed);
+        false
+    });
+    simulation.block_on(async {
+        fixture.exhaust_guesses().await;
+        fixture.publish_move(2);
+        fixture.wait_until_fenced().await;
+        fixture.wait_until_served_by(2, SECOND).await;
+        assert_eq!(fixture.count_freed_guesses().await, 0);
+    });
+    let row_count = count_rows(simulation, NodeName::new(1, 2), Table::Attempts);
+    assert_eq!(row_count, FLOOD_ROW_COUNT as usize + 1);
+    assert_eq!(final_page_count.load(Relaxed), 2);
+}
+
+#[test]
+fn flood_frees_no_guess_if_either_node_restarts_after_the_fence() {
+    for id in [1, 2] {
+        let fixture = Fixture::new();
+        write_attempt_rows(&fixture.simulation, 1, FLOOD_ROW_COUNT, 1);
+        fixture.simulation.block_on(async {
+            fixture.exhaust_guesses().await;
+            fixture.drop_requests(is_state_request);
+            fixture.publish_move(2);
+            fixture.wait_until_fenced().await;
+            fixture.simulation.restart(NodeName::new(1, id));
+            fixture.simulation.network.clear_interceptor();
+            fixture.wait_until_served_by(2, MINUTE).await;
+            assert_eq!(fixture.count_freed_guesses().await, 0, "node {id}");
+        });
+    }
+}
+
+#[test]
+fn corrupt_row_of_the_predecessor_frees_no_guess_of_another_row() {
+    for table in [Table::Feed, Table::Metadata, Table::Records, Table::Attempts] {
+        let fixture = Fixture::new();
+        write_attempt_rows(&fixture.simulation, 1, 3, 1);
+        fixture.simulation.block_on(async {
+            fixture.exhaust_guesses().await;
+            fixture.drop_requests(is_state_request);
+            fixture.publish_move(2);
+            fixture.wait_until_fenced().await;
+            let disk = fixture.simulation.get_disk(get_name(1));
+            disk.corrupt_row(table, &disk.list_rows(table)[0].0);
+            fixture.simulation.network.clear_interceptor();
+            fixture.wait_until_served_by(2, MINUTE).await;
+            assert_eq!(fixture.count_freed_guesses().await, 0, "{table:?}");
+        });
+    }
+}
+
+/// As when the placement of a second balancer wins. Node 2 has claimed, but never served.
+#[test]
+fn move_that_supersedes_an_incomplete_one_frees_no_guess() {
+    for id in [3, 1] {
+        let fixture = Fixture::new();
+        fixture.simulation.block_on(async {
+            fixture.exhaust_guesses().await;
+            fixture.drop_requests(is_state_request);
+            fixture.publish_move(2);
+            fixture.wait_until_fenced().await;
+            fixture.publish_move(id);
+            fixture.wait_until_served_by(id, MINUTE).await;
+            assert_eq!(fixture.count_freed_guesses().await, 0, "node {id}");
+        });
+    }
+}
+
+#[test]
+fn predecessor_that_exports_no_attempts_is_not_fenced() {
+    let fixture = Fixture::new();
+    fixture.drop_requests(is_export);
+    fixture.publish_move(2);
+    fixture.simulation.advance_time(2 * MINUTE);
+    assert!(fixture.is_served_by(1));
+}
+
+#[test]
+fn takeover_from_a_slow_predecessor_completes_and_frees_no_guess() {
+    let fixture = Fixture::new();
+    let simulation = &fixture.simulation;
+    let scheduler = Arc::clone(&simulation.scheduler);
+    simulation.network.set_interceptor(move |network, call| match decode_peer_call(&call) {
+        Some((_, PeerRequest::Takeover(request)))
+            if call.destination == get_name(1)
+                && (is_final_export(&request) || is_state_request(&request)) =>
+        {
+            join(network.transmit(call), scheduler.sleep(20 * SECOND)).map(|it| it.0).boxed()
+        }
+        _ => network.transmit(call),
+    });
+    simulation.block_on(async {
+        fixture.exhaust_guesses().await;
+        fixture.publish_move(2);
+        fixture.wait_until_served_by(2, 3 * MINUTE).await;
+        assert_eq!(fixture.count_freed_guesses().await, 0);
+    });
+}
+
+#[test]
+fn takeover_does_without_a_failing_predecessor_once_its_attempts_have_expired() {
+    for is_dropped in [is_final_export, is_state_request] {
+        let fixture = Fixture::with_guess_window(600);
+        let lifetime = fixture.simulation.get_cluster().get_settings().get_attempt_lifetime();
+        fixture.drop_requests(is_dropped);
+        fixture.publish_move(2);
+        fixture.simulation.block_on(async {
+            fixture.wait_until_fenced().await;
+            fixture.simulation.sleep(lifetime).await;
+            assert!(!fixture.is_served_by(2));
+            fixture.wait_until_served_by(2, 8 * MINUTE).await;
+        });
+    }
+}
+
+/// Until peers have granted the claim, the previous owner may serve and record attempts.
+#[test]
+fn wait_for_the_predecessor_begins_when_three_peers_have_granted_the_claim() {
+    let fixture = Fixture::with_guess_window(600);
+    let simulation = &fixture.simulation;
+    let lifetime = simulation.get_cluster().get_settings().get_attempt_lifetime();
+    let is_claimed = std::sync::atomic::AtomicBool::new(false);
+    let successor = NodeName::new(1, 2);
+    drop_peer_requests(simulation, move |sender, receiver, request| {
+        let is_claim = matches!(
+            request,
+            PeerRequest::Takeover(
+                takeover::PeerRequest::RecordClaim { .. }
+                    | takeover::PeerRequest::AnnounceClaim(_)
+                    | takeover::PeerRequest::Succeed { .. }
+            )
+        );
+        (is_claimed.fetch_or(is_claim, Relaxed) || is_claim)
+            && (sender == successor || receiver == successor)
+    });
+    fixture.publish_move(2);
+    simulation.advance_time(lifetime + 10 * MINUTE);
+    assert!(fixture.is_served_by(1));
+    fixture.drop_requests(is_state_request);
+    simulation.advance_time(2 * MINUTE);
+    assert!(!fixture.is_served_by(1) && !fixture.is_served_by(2));
+}
