@@ -2,6 +2,8 @@
 
 import type { Challenge, Token } from "splitpass";
 
+import type { SessionApi, SessionPage } from "./protocol-sessions.js";
+
 /** `password` links set a password, `login` links admit a browser, `address` links confirm one. */
 export type LinkPurpose = "password" | "login" | "address";
 export type MailKind = "sign-up" | "forgot-password" | "login";
@@ -30,6 +32,7 @@ export interface Application {
 }
 
 export type Page =
+  | SessionPage
   | {
       name: "login";
       returnPath: string;
@@ -85,7 +88,7 @@ type Empty = Record<string, never>;
 type Owner = { username?: string };
 
 /** Each path under `/api/`, with its request and its response. */
-export interface Api {
+export interface Api extends SessionApi {
   lookup: [{ email: string }, { username: string; isLegacy: boolean; challenge: Challenge }];
   "recovery/start": [{ email: string }, { username: string; canRecover: boolean }];
   report: [{ email: string; failure: "wrong_password" | "throttled" | "unavailable" }, Empty];

@@ -229,7 +229,7 @@ function defineTests(database: DatabaseName): void {
     });
   }
 
-  it("discovery advertises only what these tests and `conformance.test.ts` exercise", async () => {
+  it("discovery advertises only what these tests, `conformance` and `apis` exercise", async () => {
     const metadata = (await RelyingParty.discover(deployment)).config.serverMetadata();
     const features = Object.entries(metadata).filter(
       ([name, value]) => name.endsWith("_supported") && value,
@@ -250,7 +250,7 @@ function defineTests(database: DatabaseName): void {
           subject_types: ["public"],
           response_types: ["code"],
           response_modes: ["query", "fragment", "form_post"],
-          grant_types: ["authorization_code", "refresh_token"],
+          grant_types: ["authorization_code", "refresh_token", "client_credentials"],
           code_challenge_methods: ["S256"],
           id_token_signing_alg_values: ["RS256", "PS256", "ES256"],
           token_endpoint_auth_methods: [...Object.keys(SECRET_METHODS), "private_key_jwt", "none"],

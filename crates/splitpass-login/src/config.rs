@@ -49,6 +49,9 @@ pub struct Config {
     pub mail: MailConfig,
     /// Client metadata, which `oidc::Clients` checks.
     pub clients: Vec<serde_json::Value>,
+    /// The resource servers, which `oidc::Apis` checks.
+    #[serde(default)]
+    pub apis: Vec<serde_json::Value>,
     pub legacy: Option<LegacyConfig>,
     #[serde(default = "get_default_count::<336>")]
     pub session_lifetime_hours: NonZeroU32,

@@ -9,10 +9,12 @@ use serde_json::{Value, json};
 
 use crate::config::{Config, parse_json};
 use crate::http::find_cookie;
+use crate::oidc::rules::apis::Apis;
 use crate::oidc::rules::authentication::Credentials;
 use crate::oidc::rules::authorization::{
     AuthorizationRequest, AuthorizationResponse, Login, ResponseTarget,
 };
+use crate::oidc::rules::claims::TokenClaims;
 use crate::oidc::rules::clients::Clients;
 use crate::oidc::rules::dpop::{ProofContext, verify_proof};
 use crate::oidc::rules::keys::SigningKeys;
@@ -24,7 +26,8 @@ use crate::sealing::SealingKeys;
 use crate::secrets::{decode_base64url, encode_base64url};
 
 /// Well-formed inputs of [`parse_request`].
-pub const REQUEST_SEEDS: [&str; 5] = [
+pub const REQUEST_SEEDS: [&str; 6] = [
+    "client_id=web&response_type=code&scope=openid+read&nonce=n&resource=urn:api",
     "client_id=web&response_type=code&scope=openid+email&nonce=n&state=s&max_age=60&prompt=login",
     "client_id=app&redirect_uri=http://127.0.0.1:80/callback&response_type=code&scope=openid\
      &response_mode=fragment&code_challenge_method=S256\
@@ -34,7 +37,12 @@ pub const REQUEST_SEEDS: [&str; 5] = [
     "a=b; name=/login/a?client=web",
 ];
 /// Well-formed inputs of [`parse_jwt`].
-pub const JWT_SEEDS: [&str; 2] = [
+pub const JWT_SEEDS: [&str; 3] = [
+    concat!(
+        r#"{"alg":"EdDSA","typ":"at+jwt"}"#,
+        "\n",
+        r#"{"iss":"keyed","sub":"user","aud":"urn:api","client_id":"web","scope":"read","exp":1}"#,
+    ),
     concat!(
         r#"{"alg":"Ed25519","typ":"dpop+jwt","jwk":{"kty":"OKP","crv":"Ed25519","#,
         r#""x":"11qYAYKxCrfVS_7TyWQHOg7hcvPapiMlrwIaaPcHURo"}}"#,
@@ -52,9 +60,10 @@ pub const CONFIG_SEED: &str = r#"{
     "origin": "https://login.example",
     "mail": { "url": "smtps://mail.example", "from": "login@example.com" },
     "trustedProxies": ["loopback", "10.0.0.0/255.0.0.0"],
+    "apis": [{ "resource": "urn:api", "scopes": ["read", "write"], "signingAlgorithm": "EdDSA" }],
     "clients": [
         { "client_id": "web", "client_secret": "0c1f2e7d9b", "id_token_signed_response_alg": "EdDSA",
-          "redirect_uris": ["https://web.example/callback"],
+          "redirect_uris": ["https://web.example/callback"], "resources": { "urn:api": ["read"] },
           "post_logout_redirect_uris": ["https://web.example/callback"] },
         { "client_id": "app", "application_type": "native", "token_endpoint_auth_method": "none",
           "id_token_signed_response_alg": "EdDSA", "redirect_uris": ["http://127.0.0.1/callback"] },
@@ -76,7 +85,7 @@ static KEYS: LazyLock<SigningKeys> = LazyLock::new(|| {
 });
 static CLIENTS: LazyLock<Clients> = LazyLock::new(|| {
     let config = Config::parse(CONFIG_SEED, Path::new("/")).expect("the seed is valid");
-    Clients::parse(&config.clients, &KEYS).expect("the seed's clients are valid")
+    parse_clients(&config).expect("the seed's clients are valid")
 });
 
 /// Takes `bytes` for a query, a form and a header. No redirect may leave the listed URIs.
@@ -88,7 +97,9 @@ pub fn parse_request(bytes: &[u8]) {
         let result = request.map(|request| {
             let code = request.create_code(login, [0; 16], NOW);
             assert!(code.code_challenge.is_some() || (code.nonce.is_some() && !client.is_public()));
-            let _ = code.check_redemption(&parameters, client, None, NOW);
+            if let Ok(scope) = code.check_redemption(&parameters, client, None, NOW) {
+                assert!(!scope.format().contains("write"));
+            }
             "code".to_owned()
         });
         check_redirect(&match target.build_response(ISSUER, result) {
@@ -135,7 +146,9 @@ pub fn parse_jwt(bytes: &[u8]) {
             .is_ok();
         let is_hint = Hint::parse(&jwt, "keyed")
             .is_some_and(|hint| KEYS.list_public_keys().any(|key| hint.is_signed_by(key)));
-        assert!(message == signed_text || !(is_assertion || is_hint));
+        let is_access_token = TokenClaims::verify(&jwt, "keyed", &KEYS).is_some();
+        assert!(!(is_hint && is_access_token));
+        assert!(message == signed_text || !(is_assertion || is_hint || is_access_token));
     }
 }
 
@@ -143,7 +156,7 @@ pub fn parse_jwt(bytes: &[u8]) {
 pub fn parse_config(bytes: &[u8]) {
     let text = String::from_utf8_lossy(bytes);
     if let Ok(config) = Config::parse(&text, Path::new("/")) {
-        let clients = Clients::parse(&config.clients, &KEYS);
+        let clients = parse_clients(&config);
         for url in clients.iter().flat_map(Clients::iter).filter_map(|it| it.find_entry_url()) {
             assert!(matches!(url.scheme(), "http" | "https"));
         }
@@ -153,6 +166,10 @@ pub fn parse_config(bytes: &[u8]) {
         jwk.as_object_mut().map(|members| members.insert("d".to_owned(), json!(PRIVATE_KEY)));
         let _ = SigningKeys::parse(&[jwk]);
     }
+}
+
+fn parse_clients(config: &Config) -> anyhow::Result<Clients> {
+    Clients::parse(&config.clients, &KEYS, &Apis::parse(&config.apis, &KEYS)?.into())
 }
 
 fn check_redirect(location: &str) {

@@ -44,6 +44,16 @@ pub enum Page {
         #[serde(skip_serializing_if = "Option::is_none")]
         application: Option<Application>,
     },
+    Sessions {
+        /// A `SessionList`.
+        list: serde_json::Value,
+    },
+    Consent {
+        application: String,
+        email: String,
+        request_id: String,
+        return_path: ReturnPath,
+    },
     SaveCode {
         /// An `AccountSummary`.
         account: serde_json::Value,

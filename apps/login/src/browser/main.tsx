@@ -13,6 +13,7 @@ import {
   RequestResetPage,
   SignUpPage,
 } from "./pages/login.js";
+import { ConsentPage, SessionsPage } from "./pages/sessions.js";
 
 function LogoutForm({ returnUrl = "/logged-out" }: { returnUrl?: string }) {
   return <Form button="Log out" onSubmit={() => logOut().then(() => returnUrl)} />;
@@ -36,6 +37,10 @@ function renderPage(page: Page) {
       return <LinkPage />;
     case "account":
       return <AccountPage {...page} />;
+    case "sessions":
+      return <SessionsPage {...page} />;
+    case "consent":
+      return <ConsentPage {...page} />;
     case "logout":
       return (
         <View title="Log out?">

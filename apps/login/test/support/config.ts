@@ -9,6 +9,8 @@ export interface ConfigFile {
   relay?: string;
   mail: { url: string; from: string };
   clients: Record<string, unknown>[];
+  apis?: Record<string, unknown>[];
+  sessionLifetimeHours?: number;
   rateLimits?: Record<string, number>;
   legacy?: { migrationKeyFile: string; table: string; decoyFraction?: number };
 }

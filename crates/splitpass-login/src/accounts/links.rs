@@ -238,9 +238,13 @@ pub async fn find_completion(
 /// Ends the links that `browser` has claimed, and its permits.
 pub async fn forget_browser(database: &Database, browser: &Browser) -> Result<(), DatabaseError> {
     let Some(id) = browser.get_id() else { return Ok(()) };
-    Store::new(database, "claim").replace_by_tag(&id, &ENDED_CLAIMANT).await?;
-    Store::new(database, "permit").delete_by_tags(&[&id]).await?;
-    Store::new(database, "completion").delete_by_tags(&[&id]).await
+    forget_browser_id(database, &id).await
+}
+
+pub(super) async fn forget_browser_id(database: &Database, id: &str) -> Result<(), DatabaseError> {
+    Store::new(database, "claim").replace_by_tag(id, &ENDED_CLAIMANT).await?;
+    Store::new(database, "permit").delete_by_tags(&[id]).await?;
+    Store::new(database, "completion").delete_by_tags(&[id]).await
 }
 
 /// Records that the browser has just shown `evidence` for `account`.

@@ -219,7 +219,7 @@ pub(super) async fn log_out(
 }
 
 /// Locks the account of the browser's confirmed session.
-async fn begin_with_session<'a>(
+pub(super) async fn begin_with_session<'a>(
     service: &'a Service,
     browser: &Browser,
     owner: &Owner,

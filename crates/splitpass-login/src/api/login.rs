@@ -16,6 +16,7 @@ use super::request::{Body, Empty, LinkText, LoginProof, Reply, ServiceState, par
 use crate::accounts::links::{self, Evidence, Link, LinkPurpose};
 use crate::accounts::logins::{self, NewSession};
 use crate::accounts::lost_passwords::{find_lost_password, may_follow_loss, save_password_login};
+use crate::accounts::session_list::record_provider_reset;
 use crate::accounts::{
     Account, AccountSummary, AccountTransaction, EventType, VerifiedLogin, look_up_login,
 };
@@ -317,6 +318,12 @@ async fn record_password(
             && links::has_permit(transaction, browser, account, Evidence::Legacy).await?);
     if !is_authorized {
         return Err(ErrorCode::LinkRequired.into());
+    }
+    // The cluster also names a reset of the username's previous holder.
+    if let Some(version) = reset_version.filter(|_| is_reset_by_ticket)
+        && (account.subject.is_some() || version == login.get_generation())
+    {
+        record_provider_reset(transaction, account, version).await?;
     }
     let event = match (&account.subject, account.is_change_pending) {
         (None, _) => EventType::Registered,

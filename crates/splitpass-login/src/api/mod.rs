@@ -5,16 +5,20 @@ mod links;
 mod login;
 mod pages;
 mod request;
+mod sessions;
 
 use std::sync::Arc;
 
 use axum::Router;
-use axum::routing::post;
+use axum::routing::{get, post};
 
+pub use self::request::Body;
 use crate::service::Service;
 
 pub fn create_router() -> Router<Arc<Service>> {
     pages::create_router()
+        .route(sessions::PAGE_PATH, get(sessions::show_sessions))
+        .route("/api/account/end-session", post(sessions::end_session))
         .route("/api/lookup", post(login::look_up))
         .route("/api/recovery/start", post(login::start_recovery))
         .route("/api/report", post(login::report_failure))

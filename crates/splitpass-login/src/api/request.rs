@@ -17,7 +17,7 @@ pub(super) type ServiceState = State<Arc<Service>>;
 pub(super) type Reply<T = Empty> = Result<Json<T>, ApiError>;
 
 /// A request's JSON.
-pub(super) struct Body<T>(pub T);
+pub struct Body<T>(pub T);
 
 #[derive(Serialize)]
 pub(super) struct Empty {}

@@ -48,7 +48,7 @@ pub async fn serve(config: Config, config_path: &Path) -> anyhow::Result<()> {
     Ok(account_result.and(oidc_result)?)
 }
 
-/// Adopts the clients, the keys of `secrets.json` and the certificate, if all of them are valid.
+/// Adopts the clients and APIs, the keys of `secrets.json` and the certificate, if all of them are valid.
 async fn reload(server: &Server, config_path: &Path) -> anyhow::Result<()> {
     let (service, config) = (&server.service, Config::read(config_path)?);
     let secrets = Secrets::read(&config.secrets_file)?;
@@ -65,9 +65,9 @@ async fn reload(server: &Server, config_path: &Path) -> anyhow::Result<()> {
     service.replace_cookie_keys(&secrets.cookie_keys);
     service.oidc.replace_settings(settings);
     server.tls.store(tls.map(Arc::new));
-    let Config { clients, tls, secrets_file, .. } = service.config.clone();
-    if (Config { clients, tls, secrets_file, ..config }) != service.config {
-        tracing::warn!("login.json has changes beyond clients and tls, which need a restart");
+    let Config { apis, clients, tls, secrets_file, .. } = service.config.clone();
+    if (Config { apis, clients, tls, secrets_file, ..config }) != service.config {
+        tracing::warn!("login.json has changes beyond apis, clients and tls, which need a restart");
     }
     Ok(())
 }

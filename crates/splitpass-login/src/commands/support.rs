@@ -199,7 +199,7 @@ async fn list_sessions(database: &Database, account_id: &str) -> anyhow::Result<
     let sql = concatcp!(
         "SELECT sessions.id, login_time, coalesce(source, 'unknown')
         FROM sessions JOIN accounts ON accounts.id = account_id
-        WHERE account_id = $1 AND expiry_time > $2 AND ",
+        WHERE account_id = $1 AND offline_client_id IS NULL AND expiry_time > $2 AND ",
         SESSION_CONDITION,
         " ORDER BY login_time DESC LIMIT $3"
     );

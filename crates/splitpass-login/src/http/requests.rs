@@ -141,6 +141,7 @@ fn classify_request(head: &Parts) -> Kind {
         rules::TOKEN_PATH | rules::USERINFO_PATH | rules::REVOCATION_PATH | rules::JWKS_PATH => {
             Kind::Application
         }
+        rules::INTROSPECTION_PATH => Kind::Application,
         path if rules::METADATA_PATHS.contains(&path) => Kind::Application,
         rules::AUTHORIZATION_PATH | rules::LOGOUT_PATH => Kind::SessionPage,
         path if head.method == Method::POST && path.strip_prefix("/relay") == Some(RELAY_PATH) => {
@@ -327,6 +328,7 @@ fn observe_response(
         rules::TOKEN_PATH => "oidc:token",
         rules::USERINFO_PATH => "oidc:userinfo",
         rules::REVOCATION_PATH => "oidc:revocation",
+        rules::INTROSPECTION_PATH => "oidc:introspection",
         _ if matches!(kind, Kind::Relay | Kind::Application) => path,
         _ => extensions.get::<MatchedPath>().map_or("other", MatchedPath::as_str),
     };

@@ -4,6 +4,7 @@
 //! to which a flow returns from other pages and tabs.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use aws_lc_rs::digest;
@@ -23,7 +24,7 @@ use super::rules::clients::Client;
 use super::rules::error::OAuthCode::*;
 use super::rules::error::{OAuthError, Result};
 use super::rules::parameters::Parameters;
-use super::{hints, responses::has_form};
+use super::{consent, hints, responses::has_form};
 use crate::accounts::{Session, confirm_session, find_unconfirmed_session};
 use crate::database::Store;
 use crate::error::{ApiError, ErrorCode};
@@ -44,6 +45,13 @@ const SUBMIT_SCRIPT: &str = "document.forms[0].submit()";
 /// The ID in a request's path, and the request.
 type PendingRequest = (String, AuthorizationRequest);
 
+/// What a request needs next.
+enum Step {
+    LogIn,
+    AskConsent(Session),
+    Respond(Response),
+}
+
 /// The end of an authorization request.
 pub struct Redirect {
     /// The application's redirect URI, with a code.
@@ -63,7 +71,8 @@ pub fn finish_authorization(
     login_nonce: Option<Nonce>,
 ) -> Option<Redirect> {
     let (id, request) = unseal_request(service, text)?;
-    request.accepts_login(describe_login(session)).then_some(())?;
+    let login = describe_login(session);
+    (request.accepts_login(login) && !request.needs_consent(login)).then_some(())?;
     let code = issue_code(service, &request, session, login_nonce);
     match request.target.build_response(&service.config.origin, Ok(code)) {
         AuthorizationResponse::Redirect(location) => {
@@ -88,9 +97,9 @@ pub(super) async fn authorize(
         Ok(request) => request,
         Err(error) => return Ok(respond(&service, &target, Err(error))),
     };
-    match try_authorize(&service, &browser, &request).await {
-        Some(response) => Ok(response),
-        None => start_login(&service, request).await,
+    match try_authorize(&service, &browser, &request, None).await {
+        Step::Respond(response) => Ok(response),
+        Step::LogIn | Step::AskConsent(_) => start_login(&service, request).await,
     }
 }
 
@@ -116,11 +125,14 @@ pub(super) async fn resume_authorization(
             None => Page::create_login(return_path).into_response(),
         });
     };
-    Ok(match try_authorize(&service, &browser, &request).await {
-        Some(response) => {
+    Ok(match try_authorize(&service, &browser, &request, Some(&id)).await {
+        Step::Respond(response) => {
             ([(SET_COOKIE, format_request_cookie(&service, &id, None))], response).into_response()
         }
-        None => {
+        Step::AskConsent(session) => {
+            consent::create_page(&service, session, (&id, &request), return_path).into_response()
+        }
+        Step::LogIn => {
             let authorization_request = text.filter(|text| is_short(text));
             Page::Login { return_path, authorization_request }.into_response()
         }
@@ -144,6 +156,12 @@ async fn parse_request(
     client: &Client,
 ) -> Result<AuthorizationRequest> {
     let mut request = AuthorizationRequest::parse(parameters, target, client, get_time_ms())?;
+    if !client.has_reported_omission.load(Relaxed)
+        && let Some(parameter) = client.find_ignored_parameter(parameters, request.scopes)
+    {
+        client.has_reported_omission.store(true, Relaxed);
+        tracing::warn!(client = client.id, parameter, "a client does not get all that it requests");
+    }
     if let Some(text) = parameters.find("id_token_hint")? {
         let hint = hints::verify_hint(service, text).await?;
         let hint =
@@ -155,19 +173,31 @@ async fn parse_request(
     Ok(request)
 }
 
-/// Returns `None` if the user must log in first.
+/// `id` is that of a request that has a page.
 async fn try_authorize(
     service: &Service,
     browser: &Browser,
     request: &AuthorizationRequest,
-) -> Option<Response> {
-    let result = match find_accepted_session(service, browser, request).await {
-        Ok(Some(session)) => Ok(issue_code(service, request, &session, None)),
-        Ok(None) if request.is_silent => Err(LoginRequired.describe("the user must log in")),
-        Ok(None) => return None,
-        Err(error) => Err(error),
+    id: Option<&str>,
+) -> Step {
+    let finish = |result| Step::Respond(respond(service, &request.target, result));
+    let step = async {
+        let Some(session) = find_accepted_session(service, browser, request).await? else {
+            return LoginRequired
+                .require(!request.is_silent, "the user must log in")
+                .map(|()| Step::LogIn);
+        };
+        if request.needs_consent(describe_login(&session)) {
+            ConsentRequired.require(!request.is_silent, "the user must confirm the request")?;
+            let Some(id) = id else { return Ok(Step::AskConsent(session)) };
+            match consent::find_answer(service, &session, id).await? {
+                Some(is_granted) => AccessDenied.require(is_granted, "the user has declined")?,
+                None => return Ok(Step::AskConsent(session)),
+            }
+        }
+        Ok(finish(Ok(issue_code(service, request, &session, None))))
     };
-    Some(respond(service, &request.target, result))
+    step.await.unwrap_or_else(|error| finish(Err(error)))
 }
 
 async fn find_accepted_session(

@@ -3,9 +3,11 @@
 use const_format::{concatcp, str_replace};
 use splitpass_verifier::Nonce;
 
-use super::rules::tokens::{AuthorizationCode, Grant, RefreshToken};
+use super::offline;
+use super::refresh_tokens::ROTATE_TOKEN;
+use super::rules::tokens::{AuthorizationCode, Grant};
 use crate::accounts::{SESSION_COLUMNS, SESSION_CONDITION, Session, confirm_session};
-use crate::database::{BatchQuery, Batcher, Database, Row, params};
+use crate::database::{BatchQuery, Batcher, Database, Row, Value, params};
 use crate::error::ApiError;
 use crate::log::log_error;
 use crate::service::Service;
@@ -54,7 +56,7 @@ const FIND_GRANT_SESSION: BatchQuery = define_read!(
 /// Returns the account of a valid session, to the first call for each grant.
 ///
 /// The lock makes a concurrent logout see the new row, or this statement see the logout.
-const INSERT_GRANT: BatchQuery = BatchQuery {
+pub(super) const INSERT_GRANT: BatchQuery = BatchQuery {
     postgresql: concatcp!(
         "WITH input AS (
             SELECT * FROM unnest($1, $2, $3, $4, $5)
@@ -83,19 +85,11 @@ const INSERT_GRANT: BatchQuery = BatchQuery {
     ),
 };
 
-const ROTATE_TOKEN: BatchQuery = BatchQuery {
-    postgresql: "UPDATE grants SET refresh_token_id = token_id
-        FROM unnest($1, $2, $3) WITH ORDINALITY AS input (id, token_id, parent_id, index)
-        WHERE grants.id = input.id AND refresh_token_id IN (token_id, parent_id) RETURNING index",
-    sqlite: "UPDATE grants SET refresh_token_id = $2
-        WHERE id = $1 AND refresh_token_id IN ($2, $3) RETURNING id",
-};
-
 pub struct GrantQueries {
     find_code_session: Batcher,
     find_grant_session: Batcher,
     insert_grant: Batcher,
-    rotate_token: Batcher,
+    pub(super) rotate_token: Batcher,
 }
 
 impl GrantQueries {
@@ -115,9 +109,11 @@ impl GrantQueries {
 /// login with `login_nonce` confirms it without a query.
 pub async fn redeem_code(
     service: &Service,
-    AuthorizationCode { grant, session_id, .. }: &AuthorizationCode,
+    code: &AuthorizationCode,
+    offline_grant: Option<&Grant>,
     login_nonce: Option<Nonce>,
 ) -> Result<Option<String>, ApiError> {
+    let AuthorizationCode { grant, session_id, .. } = code;
     let (queries, now) = (&service.oidc.queries, get_time_ms());
     let mut earliest_expiry_time = None::<i64>;
     if !login_nonce.is_some_and(|nonce| service.accounts.cluster.is_leased(nonce)) {
@@ -127,11 +123,16 @@ pub async fn redeem_code(
         };
         earliest_expiry_time = row.get("grant_expiry_time")?;
     }
-    let values =
-        params![session_id, grant.derive_id(), &grant.client_id, grant.get_expiry_time(now), now];
-    let Some(row) = queries.insert_grant.run(values).await? else {
+    let row = match offline_grant {
+        Some(it) => Box::pin(offline::insert_grants(&service.database, code, it, now)).await?,
+        None => {
+            let values = list_grant_values(code, grant.get_expiry_time(now), now);
+            queries.insert_grant.run(values).await?
+        }
+    };
+    let Some(row) = row else {
         // RFC 6749, section 4.1.2.
-        revoke_grant(service, grant).await?;
+        revoke_grant(service, &offline_grant.unwrap_or(grant).derive_id()).await?;
         return Ok(None);
     };
     // The new row suffices for the client's logout notice.
@@ -147,25 +148,34 @@ pub async fn redeem_code(
     Ok(Some(row.get("account_id")?))
 }
 
-/// Returns the confirmed session of `grant`, unless either has ended.
-pub async fn find_session(service: &Service, grant: &Grant) -> Result<Option<Session>, ApiError> {
-    let values = params![grant.derive_id(), &grant.client_id, get_time_ms()];
+/// Returns the confirmed session of the grant `id`, unless either has ended.
+pub async fn find_session(
+    service: &Service,
+    id: &str,
+    client_id: &str,
+) -> Result<Option<Session>, ApiError> {
+    let values = params![id, client_id, get_time_ms()];
     confirm_row(service, service.oidc.queries.find_grant_session.run(values).await?.as_ref()).await
 }
 
-/// Records the use of a rotating token, and returns whether that is valid.
-pub async fn use_refresh_token(service: &Service, token: &RefreshToken) -> Result<bool, ApiError> {
-    let values = params![token.grant.derive_id(), token.id, token.parent_id];
-    // A batch updates a row once, so it may have skipped a valid repetition.
-    Ok(service.oidc.queries.rotate_token.run(values.clone()).await?.is_some()
-        || service.database.query_optional(ROTATE_TOKEN.sqlite, values).await?.is_some())
+/// Ends all tokens of the grant, and returns whether this call did.
+///
+/// It keeps the row of a browser's session, because the application may still have a session of its own.
+pub async fn revoke_grant(service: &Service, id: &str) -> Result<bool, ApiError> {
+    if Grant::is_offline_id(id) {
+        return Ok(offline::end_grant(&service.database, id).await?);
+    }
+    let sql = "UPDATE grants SET is_revoked = 1 WHERE id = $1 AND is_revoked = 0";
+    Ok(service.database.execute(sql, params![id]).await? > 0)
 }
 
-/// Keeps the row, because the application may still have a session of its own.
-pub async fn revoke_grant(service: &Service, grant: &Grant) -> Result<(), ApiError> {
-    let sql = "UPDATE grants SET is_revoked = 1 WHERE id = $1 AND is_revoked = 0";
-    service.database.execute(sql, params![grant.derive_id()]).await?;
-    Ok(())
+/// Returns the parameters of [`INSERT_GRANT`].
+pub(super) fn list_grant_values(
+    AuthorizationCode { grant, session_id, .. }: &AuthorizationCode,
+    expiry_time: Option<i64>,
+    now: i64,
+) -> Vec<Value> {
+    params![session_id, grant.derive_id(), &grant.client_id, expiry_time, now]
 }
 
 async fn confirm_row(service: &Service, row: Option<&Row>) -> Result<Option<Session>, ApiError> {

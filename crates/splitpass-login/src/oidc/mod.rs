@@ -1,12 +1,18 @@
 //! The OpenID Connect provider. [`rules`] decides, and the other modules do its I/O.
 
+mod access_tokens;
 mod authorize;
 mod client_keys;
+mod client_request;
+mod consent;
 mod grants;
 mod hints;
 mod idle_sessions;
+mod introspection;
 mod logout;
 mod notices;
+mod offline;
+mod refresh_tokens;
 mod responses;
 pub mod rules;
 mod stored_tokens;
@@ -26,7 +32,9 @@ pub use self::authorize::finish_authorization;
 use self::client_keys::KeySetCache;
 use self::grants::GrantQueries;
 pub use self::hints::store_signing_keys;
+pub use self::offline::list_offline_grants;
 use self::responses::{answer_preflight, send_json};
+use self::rules::apis::Apis;
 use self::rules::clients::Clients;
 use self::rules::keys::SigningKeys;
 pub use self::rules::keys::generate_signing_keys;
@@ -52,6 +60,7 @@ pub struct Provider {
 
 /// What a reload replaces.
 pub struct Settings {
+    apis: Arc<Apis>,
     clients: Clients,
     keys: SigningKeys,
     client_keys: KeySetCache,
@@ -86,10 +95,16 @@ impl Provider {
     pub fn find_application(&self, client_id: &str) -> Option<Application> {
         let settings = self.settings.load();
         let client = settings.clients.find(client_id)?;
-        let url = client.find_entry_url()?;
-        let host = &url[url::Position::BeforeHost..url::Position::AfterPort];
-        let name = client.name.clone().unwrap_or_else(|| host.to_owned());
-        Some(Application { name, url: url.into() })
+        Some(Application { url: client.find_entry_url()?.into(), name: client.get_display_name() })
+    }
+
+    /// Returns what users see of `client_id`, which a reload may have removed.
+    pub fn get_client_name(&self, client_id: &str) -> String {
+        let settings = self.settings.load();
+        settings
+            .clients
+            .find(client_id)
+            .map_or_else(|| client_id.into(), |it| it.get_display_name())
     }
 
     fn get_settings(&self) -> Arc<Settings> {
@@ -101,17 +116,19 @@ impl Settings {
     pub fn new(config: &Config, secrets: &Secrets) -> anyhow::Result<Self> {
         let keys = SigningKeys::parse(&secrets.signing_keys)
             .with_context(|| format!("{} is invalid", config.secrets_file.display()))?;
-        let clients = Clients::parse(&config.clients, &keys)?;
+        let apis = Arc::new(Apis::parse(&config.apis, &keys)?);
+        let clients = Clients::parse(&config.clients, &keys, &apis)?;
         for client in clients.iter() {
             for member in client.list_unknown_members() {
                 tracing::warn!(client = client.id, member, "a client has an unknown member");
             }
         }
-        let metadata = rules::discovery::build_metadata(&config.origin, &keys);
+        let metadata = rules::discovery::build_metadata(&config.origin, &keys, &apis);
         Ok(Self {
             metadata_json: metadata.to_string().into(),
             key_set_json: keys.build_key_set().to_string().into(),
             client_keys: KeySetCache::new(&clients),
+            apis,
             clients,
             keys,
         })
@@ -123,6 +140,7 @@ pub fn create_page_router() -> Router<Arc<Service>> {
     Router::new()
         .route(rules::AUTHORIZATION_PATH, get(authorize::authorize).post(authorize::redirect_form))
         .route("/login/{id}", get(authorize::resume_authorization))
+        .route("/api/consent", post(consent::record_answer))
         .route(rules::LOGOUT_PATH, get(logout::confirm_logout).post(authorize::redirect_form))
         .route("/oidc/logout/{*name}", any(async || redirect_to(rules::LOGOUT_PATH)))
 }
@@ -137,7 +155,8 @@ pub fn create_application_router() -> Router<Arc<Service>> {
     let routes = [
         (rules::JWKS_PATH, serve_document(|settings| &settings.key_set_json)),
         (rules::TOKEN_PATH, post(token::issue_tokens)),
-        (rules::REVOCATION_PATH, post(token::revoke_token)),
+        (rules::REVOCATION_PATH, post(introspection::revoke_token)),
+        (rules::INTROSPECTION_PATH, post(introspection::introspect_token)),
         (rules::USERINFO_PATH, get(userinfo::get_claims).post(userinfo::get_claims)),
     ];
     let metadata_routes =

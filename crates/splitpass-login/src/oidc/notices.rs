@@ -11,6 +11,7 @@ use tokio::task::JoinSet;
 use tokio_util::task::TaskTracker;
 
 use super::rules::logout::{LOGOUT_TOKEN_TYPE, Notice};
+use super::rules::tokens::Grant;
 use super::stored_tokens;
 use crate::database::params;
 use crate::jobs::repeat_job;
@@ -110,6 +111,10 @@ async fn attempt_notice(service: Arc<Service>, due_notice: DueNotice) -> Vec<Str
 }
 
 async fn send_notice(service: &Service, notice: &Notice) -> anyhow::Result<()> {
+    // The client's own session follows that of the browser, which has another row.
+    if Grant::is_offline_id(&notice.session_id) {
+        return Ok(());
+    }
     let settings = service.oidc.get_settings();
     let Some(client) = settings.clients.find(&notice.client_id) else { return Ok(()) };
     let Some(url) = &client.backchannel_logout_uri else { return Ok(()) };

@@ -94,8 +94,8 @@ impl From<StoredToken> for Grant {
             client_id: token.client_id,
             scopes: Scopes::parse(&token.scope),
             login_time: token.auth_time.map(|time| time * 1000),
-            assurance: Default::default(),
             key_thumbprint: token.jkt,
+            ..Self::default()
         }
     }
 }

@@ -1,45 +1,35 @@
-//! The token endpoint, and the revocation endpoint of RFC 7009.
+//! The token endpoint.
 
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use bytes::Bytes;
-use http::header::{PRAGMA, WWW_AUTHENTICATE};
-use http::{HeaderMap, HeaderValue};
+use http::HeaderMap;
 use serde::Serialize;
 
+use super::access_tokens::{self, IssuedToken};
 use super::authorize::CODE_PURPOSE;
-use super::responses::{check_origin, find_header, find_proof, has_form, send_value, use_once};
+use super::client_request::{ClientRequest, add_headers};
+use super::responses::{find_proof, send_value, use_once};
 use super::rules::TOKEN_PATH;
-use super::rules::authentication::Credentials;
-use super::rules::clients::{Client, GrantType};
+use super::rules::claims::TokenClaims;
+use super::rules::clients::GrantType;
 use super::rules::dpop::Proof;
 use super::rules::error::OAuthCode::*;
 use super::rules::error::Result;
-use super::rules::parameters::Parameters;
-use super::rules::tokens::{
-    ACCESS_TOKEN_LIFETIME_SECONDS, AccessToken, AuthorizationCode, Grant, ID_TOKEN_TYPE,
-    RefreshToken, Scopes,
-};
-use super::{Settings, grants};
+use super::rules::permissions::TokenScope;
+use super::rules::tokens::{AuthorizationCode, Grant, ID_TOKEN_TYPE, Scopes};
+use super::{grants, refresh_tokens};
+use crate::accounts::{Account, EventType};
+use crate::http::Browser;
 use crate::service::Service;
 use crate::time::get_time_ms;
-
-const ACCESS_TOKEN_PURPOSE: &str = "access token";
-const REFRESH_TOKEN_PURPOSE: &str = "refresh token";
-
-/// A request of an authenticated client.
-struct ClientRequest<'a> {
-    service: &'a Service,
-    settings: &'a Settings,
-    parameters: Parameters<'a>,
-    client: &'a Client,
-}
 
 /// What a valid code or refresh token gives.
 struct Issuance {
     grant: Grant,
+    scope: TokenScope,
     account_id: String,
     session_id: String,
     nonce: Option<String>,
@@ -60,7 +50,7 @@ struct TokenResponse {
 
 pub async fn issue_tokens(
     State(service): State<Arc<Service>>,
-    headers: HeaderMap,
+    (sender, headers): (Browser, HeaderMap),
     body: Bytes,
 ) -> Response {
     let settings = service.oidc.get_settings();
@@ -73,132 +63,72 @@ pub async fn issue_tokens(
         let proof = find_proof(&service, &headers, ("POST", TOKEN_PATH), None)?;
         let issuance = match grant_type {
             GrantType::AuthorizationCode => request.redeem_code(proof.as_ref()).await?,
-            GrantType::RefreshToken => request.refresh(proof.as_ref()).await?,
+            GrantType::RefreshToken => request.refresh(proof.as_ref(), &sender).await?,
+            GrantType::ClientCredentials => return request.authorize_client(proof.as_ref()).await,
         };
         request.build_response(issuance, proof.as_ref())
     };
     add_headers(result.await, &headers)
 }
 
-/// Ends all tokens of one authorization. An unknown token is no error.
-pub async fn revoke_token(
-    State(service): State<Arc<Service>>,
-    headers: HeaderMap,
-    body: Bytes,
-) -> Response {
-    let settings = service.oidc.get_settings();
-    let result = async {
-        let request = ClientRequest::authenticate(&service, &settings, &headers, &body).await?;
-        let text = request.parameters.require("token")?;
-        let grant = match open_access_token(&service, text).await? {
-            Some(token) => Some(token.grant),
-            None => open_refresh_token(&service, text).await?.map(|token| token.grant),
-        };
-        if let Some(grant) = grant {
-            let is_own = grant.client_id == request.client.id;
-            InvalidRequest.require(is_own, "the token is another client's")?;
-            grants::revoke_grant(&service, &grant).await?;
-        }
-        Ok(Response::default())
-    };
-    add_headers(result.await, &headers)
-}
-
-/// Returns the contents of an unexpired access token, whose grant may have ended.
-pub async fn open_access_token(service: &Service, text: &str) -> Result<Option<AccessToken>> {
-    let token = match service.unseal(ACCESS_TOKEN_PURPOSE, text) {
-        None => service.oidc.stored_tokens.find_access_token(text).await?,
-        token => token,
-    };
-    Ok(token.filter(|token| get_time_ms() < token.expiry_time))
-}
-
-async fn open_refresh_token(service: &Service, text: &str) -> Result<Option<RefreshToken>> {
-    Ok(match service.oidc.refresh_keys.unseal(REFRESH_TOKEN_PURPOSE, text) {
-        None => service.oidc.stored_tokens.find_refresh_token(text).await?,
-        token => token,
-    })
-}
-
-/// RFC 6749, sections 5.1 and 5.2.
-fn add_headers(result: Result<Response>, headers: &HeaderMap) -> Response {
-    let is_refused = result.as_ref().is_err_and(|error| error.code == InvalidClient);
-    let mut response = result.into_response();
-    response.headers_mut().insert(PRAGMA, HeaderValue::from_static("no-cache"));
-    if is_refused && headers.contains_key("authorization") {
-        let challenge = HeaderValue::from_static(r#"Basic realm="clients""#);
-        response.headers_mut().insert(WWW_AUTHENTICATE, challenge);
-    }
-    response
-}
-
-impl<'a> ClientRequest<'a> {
-    async fn authenticate(
-        service: &'a Service,
-        settings: &'a Settings,
-        headers: &HeaderMap,
-        body: &'a [u8],
-    ) -> Result<Self> {
-        InvalidRequest.require(has_form(headers), "expected application/x-www-form-urlencoded")?;
-        let parameters = Parameters::parse(body);
-        let header = find_header(headers, "authorization")?;
-        let (credentials, client) = Credentials::parse(header, &parameters, &settings.clients)?;
-        let fetched_keys = match &credentials {
-            Credentials::Assertion(jwt) => {
-                let (http_client, key_id) = (&service.oidc.http_client, jwt.header.kid.as_deref());
-                settings.client_keys.find_keys(http_client, client, key_id).await?
-            }
-            _ => None,
-        };
-        let keys = fetched_keys.as_deref().or(client.jwks.as_ref());
-        if let Some(id) = credentials.verify(client, keys, &service.config.origin, get_time_ms())? {
-            use_once(service, &id, InvalidClient).await?;
-        }
-        check_origin(headers, client)?;
-        Ok(Self { service, settings, parameters, client })
-    }
-
+impl ClientRequest<'_> {
     async fn redeem_code(&self, proof: Option<&Proof>) -> Result<Issuance> {
-        let (service, thumbprint) = (self.service, get_thumbprint(proof));
+        let (service, thumbprint, now) = (self.service, get_thumbprint(proof), get_time_ms());
         let code = service.unseal(CODE_PURPOSE, self.parameters.require("code")?);
         let (code, login_nonce): (AuthorizationCode, _) =
             code.ok_or_else(|| InvalidGrant.describe("the code is unknown"))?;
-        code.check_redemption(&self.parameters, self.client, thumbprint, get_time_ms())?;
+        let scope = code.check_redemption(&self.parameters, self.client, thumbprint, now)?;
         self.use_proof(proof).await?;
-        let account_id =
-            grants::redeem_code(service, &code, login_nonce).await?.ok_or_else(|| {
-                InvalidGrant.describe("the code has been used before, or its session has ended")
-            })?;
-        let token = code.grant.create_refresh_token(self.client, thumbprint, rand::random());
-        let refresh_token = token.map(|token| self.seal_refresh_token(&token));
+        let offline_grant = code.create_offline_grant(self.client, now);
+        let account_id = grants::redeem_code(service, &code, offline_grant.as_ref(), login_nonce);
+        let account_id = account_id.await?.ok_or_else(|| {
+            InvalidGrant.describe("the code has been used before, or its session has ended")
+        })?;
         let AuthorizationCode { grant, session_id, nonce, .. } = code;
-        Ok(Issuance { grant, account_id, session_id, nonce, refresh_token })
+        let grant = offline_grant.unwrap_or(grant);
+        let token = grant.create_refresh_token(self.client, thumbprint, rand::random());
+        let refresh_token = token.map(|token| refresh_tokens::seal_token(service, &token));
+        Ok(Issuance { grant, scope, account_id, session_id, nonce, refresh_token })
     }
 
-    async fn refresh(&self, proof: Option<&Proof>) -> Result<Issuance> {
+    async fn refresh(&self, proof: Option<&Proof>, sender: &Browser) -> Result<Issuance> {
         let (service, text) = (self.service, self.parameters.require("refresh_token")?);
-        let token = open_refresh_token(service, text).await?;
+        let token = refresh_tokens::open_token(service, text).await?;
         let token = token.ok_or_else(|| InvalidGrant.describe("the refresh token is unknown"))?;
-        let grant = token.check_refresh(&self.parameters, self.client, get_thumbprint(proof))?;
+        let scope = token.check_refresh(&self.parameters, self.client, get_thumbprint(proof))?;
         self.use_proof(proof).await?;
-        let session = grants::find_session(service, &grant).await?;
+        let (grant_id, client_id) = (token.grant.derive_id(), &self.client.id);
+        let session = grants::find_session(service, &grant_id, client_id).await?;
         let session = session.ok_or_else(|| InvalidGrant.describe("the grant has ended"))?;
         let refresh_token = if !token.is_rotating(self.client) {
             text.to_owned()
-        } else if grants::use_refresh_token(service, &token).await? {
-            self.seal_refresh_token(&token.create_successor(rand::random()))
+        } else if refresh_tokens::use_token(service, &token, self.client, get_time_ms()).await? {
+            refresh_tokens::seal_token(service, &token.create_successor(rand::random()))
         } else {
-            grants::revoke_grant(service, &grant).await?;
+            if grants::revoke_grant(service, &grant_id).await? {
+                let (store, kind) = (&service.accounts.store, EventType::RefreshTokenReused);
+                store.record_event(Some(&session.account_id), kind, sender.source).await;
+            }
             return Err(InvalidGrant.describe("the refresh token has been replaced"));
         };
-        let (account_id, session_id) = (session.account_id, session.id);
-        Ok(Issuance {
-            grant,
-            account_id,
-            session_id,
-            nonce: None,
-            refresh_token: Some(refresh_token),
-        })
+        let grant = token.grant;
+        let session_id = grant.offline.as_ref().map_or(session.id, |it| it.session_id.clone());
+        let (account_id, refresh_token) = (session.account_id, Some(refresh_token));
+        Ok(Issuance { grant, scope, account_id, session_id, nonce: None, refresh_token })
+    }
+
+    /// RFC 6749, section 4.4. It writes no row.
+    async fn authorize_client(&self, proof: Option<&Proof>) -> Result<Response> {
+        let (client, thumbprint) = (self.client, get_thumbprint(proof));
+        let scope = client.authorize_itself(&self.parameters)?;
+        client.check_proof(thumbprint)?;
+        // An imported user's `sub` can be any text (RFC 9700, section 4.15).
+        let is_subject = Account::find_by_id(&self.service.database, &client.id).await?.is_some();
+        UnauthorizedClient.require(!is_subject, "the client_id is the sub of a user")?;
+        self.use_proof(proof).await?;
+        let claims = TokenClaims::from_client(client).bind_to_key(thumbprint);
+        let token = access_tokens::sign_token((self.service, self.settings), claims, &scope, None)?;
+        Ok(send_value(&TokenResponse::new(token, &scope, proof)))
     }
 
     /// Follows the checks of the code or token, so that no stranger can add rows.
@@ -207,27 +137,35 @@ impl<'a> ClientRequest<'a> {
         use_once(self.service, &proof.id, InvalidDpopProof).await
     }
 
-    fn seal_refresh_token(&self, token: &RefreshToken) -> String {
-        self.service.oidc.refresh_keys.seal(REFRESH_TOKEN_PURPOSE, token)
-    }
-
     fn build_response(&self, issuance: Issuance, proof: Option<&Proof>) -> Result<Response> {
-        let Issuance { grant, account_id, session_id, nonce, refresh_token } = issuance;
-        let (issuer, now) = (&self.service.config.origin, get_time_ms());
+        let Issuance { grant, scope, account_id, session_id, nonce, refresh_token } = issuance;
+        let (service, thumbprint, now) = (self.service, get_thumbprint(proof), get_time_ms());
         let sign_id_token = || {
+            let issuer = &service.config.origin;
             let mut claims = grant.build_id_token_claims(issuer, &account_id, &session_id, now);
             claims.nonce = nonce.as_deref();
             self.settings.keys.sign(self.client.id_token_algorithm, ID_TOKEN_TYPE, &claims)
         };
-        let access_token = grant.create_access_token(get_thumbprint(proof), now);
-        Ok(send_value(&TokenResponse {
-            access_token: self.service.seal(ACCESS_TOKEN_PURPOSE, &access_token),
-            token_type: if proof.is_some() { "DPoP" } else { "Bearer" },
-            expires_in: ACCESS_TOKEN_LIFETIME_SECONDS,
-            scope: grant.scopes.to_string(),
-            id_token: grant.scopes.contains(Scopes::OPENID).then(sign_id_token).transpose()?,
-            refresh_token,
-        }))
+        let id_token = scope.scopes.contains(Scopes::OPENID).then(sign_id_token).transpose()?;
+        let token = if scope.api.is_some() {
+            let mut claims = TokenClaims::from_grant(&grant).bind_to_key(thumbprint);
+            claims.sub = account_id;
+            let max_expiry_time = grant.offline.map(|terms| terms.expiry_time);
+            access_tokens::sign_token((service, self.settings), claims, &scope, max_expiry_time)?
+        } else {
+            let token = grant.create_access_token(scope.scopes, thumbprint, now);
+            access_tokens::seal_token(service, &token, now)
+        };
+        let response = TokenResponse::new(token, &scope, proof);
+        Ok(send_value(&TokenResponse { id_token, refresh_token, ..response }))
+    }
+}
+
+impl TokenResponse {
+    fn new(token: IssuedToken, scope: &TokenScope, proof: Option<&Proof>) -> Self {
+        let ((access_token, expires_in), scope) = (token, scope.format());
+        let token_type = if proof.is_some() { "DPoP" } else { "Bearer" };
+        Self { access_token, token_type, expires_in, scope, id_token: None, refresh_token: None }
     }
 }
 

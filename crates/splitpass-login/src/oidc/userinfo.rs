@@ -16,7 +16,7 @@ use super::rules::error::OAuthCode::*;
 use super::rules::error::{OAuthError, Result};
 use super::rules::parameters::Parameters;
 use super::rules::tokens::Scopes;
-use super::{grants, token::open_access_token};
+use super::{access_tokens, grants};
 use crate::service::Service;
 
 #[derive(Serialize)]
@@ -67,21 +67,25 @@ async fn build_response(
     (text, has_dpop_scheme): (&str, bool),
 ) -> Result<Response> {
     let refuse_token = || InvalidToken.describe("the access token is unknown or has ended");
-    let grant = open_access_token(service, text).await?.ok_or_else(refuse_token)?.grant;
     let settings = service.oidc.get_settings();
-    check_origin(headers, settings.clients.find(&grant.client_id).ok_or_else(refuse_token)?)?;
+    let token = access_tokens::open_token((service, &settings), text).await?;
+    let token = token.ok_or_else(refuse_token)?;
+    let scopes = Scopes::parse(&token.scope);
+    check_origin(headers, settings.clients.find(&token.client_id).ok_or_else(refuse_token)?)?;
     let proof = find_proof(service, headers, (method.as_str(), USERINFO_PATH), Some(text))?;
     InvalidToken.require(
-        proof.as_ref().map(|proof| &proof.key_thumbprint) == grant.key_thumbprint.as_ref()
+        proof.as_ref().map(|proof| &*proof.key_thumbprint) == token.find_key_thumbprint()
             && has_dpop_scheme == proof.is_some(),
         "a DPoP token needs that scheme and a proof by its key, and a Bearer token neither",
     )?;
-    InsufficientScope.require(grant.scopes.contains(Scopes::OPENID), "the scope lacks openid")?;
+    InsufficientScope.require(scopes.contains(Scopes::OPENID), "the scope lacks openid")?;
     if let Some(proof) = &proof {
         use_once(service, &proof.id, InvalidDpopProof).await?;
     }
-    let session = grants::find_session(service, &grant).await?.ok_or_else(refuse_token)?;
-    let has_email = grant.scopes.contains(Scopes::EMAIL);
+    let grant_id = token.grant_id.as_deref().ok_or_else(refuse_token)?;
+    let session = grants::find_session(service, grant_id, &token.client_id).await?;
+    let session = session.ok_or_else(refuse_token)?;
+    let has_email = scopes.contains(Scopes::EMAIL);
     Ok(send_value(&Claims {
         sub: &session.account_id,
         email: has_email.then_some(&session.email),

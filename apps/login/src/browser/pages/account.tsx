@@ -86,6 +86,9 @@ function Overview({ account, application }: Props & { application?: Application 
       )}
       {!isCodeSettled(account) && <p class="notice">{describeUnsettledCode(account)}</p>}
       <ul class="menu">
+        <li>
+          <a href="/account/sessions">Your sessions and applications</a>
+        </li>
         {Object.entries(ACTIONS).map(([action, { title }]) => (
           <li key={action}>
             <a href={`/account/${action}`}>{title}</a>

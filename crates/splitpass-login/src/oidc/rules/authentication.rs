@@ -10,7 +10,7 @@ use super::error::OAuthCode::*;
 use super::error::Result;
 use super::jws::{Audience, Jwt};
 use super::parameters::Parameters;
-use super::{REVOCATION_PATH, TOKEN_PATH};
+use super::{INTROSPECTION_PATH, REVOCATION_PATH, TOKEN_PATH};
 
 const ASSERTION_TYPE: &str = "urn:ietf:params:oauth:client-assertion-type:jwt-bearer";
 const CLOCK_TOLERANCE_SECONDS: f64 = 15.0;
@@ -130,7 +130,9 @@ fn check_assertion(
     InvalidClient.require(claims.iss == client.id, "iss must be the client_id")?;
     let is_this_service = |audience: &String| {
         let path = audience.strip_prefix(issuer);
-        path.is_some_and(|path| ["", TOKEN_PATH, REVOCATION_PATH].contains(&path))
+        path.is_some_and(|path| {
+            ["", TOKEN_PATH, REVOCATION_PATH, INTROSPECTION_PATH].contains(&path)
+        })
     };
     let has_audience = claims.aud.as_slice().iter().any(is_this_service);
     InvalidClient.require(has_audience, "aud must be the issuer or the token endpoint")?;

@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Deserialize;
 use url::Url;
 
+use super::apis::AccessList;
 use super::clients::{Client, Clients, GrantType};
 use super::error::OAuthCode::*;
 use super::error::{OAuthError, Result};
@@ -18,7 +19,10 @@ const CODE_LIFETIME_MS: i64 = 60_000;
 #[derive(BorshDeserialize, BorshSerialize, Clone)]
 pub struct AuthorizationRequest {
     pub target: ResponseTarget,
-    scopes: Scopes,
+    pub scopes: Scopes,
+    apis: AccessList,
+    /// Whether a session alone does not suffice.
+    needs_interaction: bool,
     nonce: Option<String>,
     code_challenge: Option<String>,
     key_thumbprint: Option<String>,
@@ -131,14 +135,10 @@ impl AuthorizationRequest {
     ) -> Result<Self> {
         check_response_parameters(parameters, client)?;
         let prompts = parse_prompts(parameters)?;
-        let mut scopes = Scopes::parse(parameters.find("scope")?.unwrap_or_default());
-        // OpenID Connect Core, section 11.
-        if !prompts.contains(&"consent") || !client.grant_types.contains(&GrantType::RefreshToken) {
-            scopes = scopes.remove(Scopes::OFFLINE_ACCESS);
-        }
-        InvalidScope.require(!scopes.is_empty(), "scope must include openid")?;
-        let is_allowed = client.get_allowed_scopes().contains(scopes);
-        InvalidScope.require(is_allowed, "the client may not request this scope")?;
+        let (scopes, apis) = client.authorize_scopes(parameters, prompts.contains(&"consent"))?;
+        let is_claimable = client.is_native() && !target.redirect_uri.starts_with("https:");
+        let is_offline =
+            scopes.contains(Scopes::OFFLINE_ACCESS) && client.get_offline_lifetime_ms().is_some();
 
         let nonce = parameters.find("nonce")?;
         let code_challenge = parse_code_challenge(parameters)?;
@@ -157,6 +157,8 @@ impl AuthorizationRequest {
         Ok(Self {
             target,
             scopes,
+            apis,
+            needs_interaction: is_claimable && is_offline,
             nonce: nonce.map(str::to_owned),
             code_challenge: code_challenge.map(str::to_owned),
             key_thumbprint: parameters.find("dpop_jkt")?.map(str::to_owned),
@@ -177,7 +179,7 @@ impl AuthorizationRequest {
 
     /// Returns whether every session satisfies the request.
     pub fn accepts_any_login(&self) -> bool {
-        self.min_login_time.is_none() && self.required_subject.is_none()
+        self.min_login_time.is_none() && self.required_subject.is_none() && !self.needs_interaction
     }
 
     pub fn accepts_login(&self, login: Login) -> bool {
@@ -185,9 +187,18 @@ impl AuthorizationRequest {
             && self.required_subject.as_ref().is_none_or(|subject| subject == login.subject)
     }
 
+    /// Returns whether the user must confirm the request. A login during the request has done so.
+    pub fn needs_consent(&self, login: Login) -> bool {
+        self.needs_interaction && !self.precedes(login)
+    }
+
+    fn precedes(&self, login: Login) -> bool {
+        login.time > self.expiry_time - REQUEST_LIFETIME_MS
+    }
+
     /// Returns whether the user has answered the request by logging in as another than the hint's.
     pub fn is_declined_by(&self, login: Login) -> bool {
-        login.time > self.expiry_time - REQUEST_LIFETIME_MS
+        self.precedes(login)
             && self.required_subject.as_ref().is_some_and(|subject| subject != login.subject)
     }
 
@@ -201,6 +212,8 @@ impl AuthorizationRequest {
                 login_time: Some(login.time),
                 key_thumbprint: self.key_thumbprint.clone(),
                 assurance: Default::default(),
+                apis: self.apis.clone(),
+                offline: None,
             },
             session_id: login.session_id.to_owned(),
             redirect_uri: self.target.redirect_uri.clone(),

@@ -1,6 +1,9 @@
 //! The applications of `login.json`, as the client metadata of OpenID Connect.
 
 use std::collections::{BTreeMap, HashMap};
+use std::num::NonZeroU32;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use anyhow::{Context as _, bail, ensure};
 use serde::Deserialize;
@@ -8,7 +11,10 @@ use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 use url::Url;
 
+use super::apis::{AccessList, Apis};
 use super::authorization::ResponseMode;
+use super::error::OAuthCode::InvalidGrant;
+use super::error::OAuthError;
 use super::jws::{Algorithm, PublicKey};
 use super::keys::SigningKeys;
 use super::tokens::Scopes;
@@ -61,6 +67,20 @@ pub struct Client {
     pub jwks: Option<KeySet>,
     pub jwks_uri: Option<Url>,
     pub response_modes: Option<Vec<ResponseMode>>,
+    /// The APIs that the client may call, each with its scopes.
+    #[serde(default)]
+    pub resources: AccessList,
+    /// The APIs whose access tokens the client may introspect.
+    #[serde(default)]
+    pub introspection_resources: Vec<String>,
+    pub(super) offline_lifetime_hours: Option<NonZeroU32>,
+    pub(super) refresh_grace_seconds: Option<u32>,
+    /// All APIs, whether or not the client may call them.
+    #[serde(skip)]
+    pub(super) apis: Arc<Apis>,
+    /// Whether the log has said that a request of the client was not fulfilled in full.
+    #[serde(skip)]
+    pub has_reported_omission: AtomicBool,
     #[serde(default)]
     application_type: ApplicationType,
     client_uri: Option<String>,
@@ -89,6 +109,7 @@ pub enum AuthenticationMethod {
 pub enum GrantType {
     AuthorizationCode,
     RefreshToken,
+    ClientCredentials,
 }
 
 /// A client's public keys. It omits those of unknown types, as RFC 7517 asks.
@@ -119,12 +140,14 @@ enum ApplicationType {
 }
 
 impl Clients {
-    pub fn parse(entries: &[Value], keys: &SigningKeys) -> anyhow::Result<Self> {
+    pub fn parse(entries: &[Value], keys: &SigningKeys, apis: &Arc<Apis>) -> anyhow::Result<Self> {
         let mut clients = HashMap::new();
         for (index, entry) in entries.iter().enumerate() {
             let id = entry["client_id"].as_str().filter(|id| !id.is_empty());
             let id = id.with_context(|| format!("clients[{index}]: expected a client_id"))?;
-            let client = convert_json(entry).and_then(|it: Client| it.check(keys).map(|()| it));
+            let client =
+                convert_json(entry).map(|it: Client| Client { apis: Arc::clone(apis), ..it });
+            let client = client.and_then(|it| it.check(keys).map(|()| it));
             let client = client.with_context(|| format!("the client {id} is invalid"))?;
             let is_new = clients.insert(id.to_owned(), client).is_none();
             ensure!(is_new, "clients: two clients have the client_id {id}");
@@ -146,6 +169,23 @@ impl Client {
         self.authentication_method == AuthenticationMethod::None
     }
 
+    pub fn is_native(&self) -> bool {
+        self.application_type == ApplicationType::Native
+    }
+
+    /// Returns `client_name`, or else the application's host, or else its ID.
+    pub fn get_display_name(&self) -> String {
+        let get_host = |url: Url| url[url::Position::BeforeHost..url::Position::AfterPort].into();
+        let name = self.name.clone().or_else(|| self.find_entry_url().map(get_host));
+        name.unwrap_or_else(|| self.id.clone())
+    }
+
+    /// `proven_thumbprint` is that of the request's DPoP proof.
+    pub fn check_proof(&self, proven_thumbprint: Option<&str>) -> Result<(), OAuthError> {
+        let has_proof = proven_thumbprint.is_some() || !self.requires_dpop;
+        InvalidGrant.require(has_proof, "the client must send a DPoP proof")
+    }
+
     pub fn get_allowed_scopes(&self) -> Scopes {
         self.scope.as_deref().map_or(Scopes::ALL, Scopes::parse)
     }
@@ -164,7 +204,7 @@ impl Client {
             url.set_port(None).ok().map(|()| url)
         };
         listed_uris.iter().any(|listed| listed == uri)
-            || (self.application_type == ApplicationType::Native
+            || (self.is_native()
                 && remove_port(uri).is_some_and(|url| {
                     listed_uris.iter().any(|listed| remove_port(listed).as_ref() == Some(&url))
                 }))
@@ -211,13 +251,14 @@ impl Client {
         ensure!(is_subject_public, "subject_type: expected public");
         let mut scopes = self.scope.iter().flat_map(|scope| scope.split_ascii_whitespace());
         if let Some(name) = scopes.find(|name| Scopes::parse(name).is_empty()) {
-            bail!("scope: {name} is not one of {}", Scopes::ALL);
+            bail!("scope: {name} is not one of {}. List an API's scopes in resources", Scopes::ALL);
         }
         ensure!(
             !self.redirect_uris.is_empty()
                 || !self.grant_types.contains(&GrantType::AuthorizationCode),
             "redirect_uris: expected at least one URI"
         );
+        self.check_permissions()?;
         self.check_uris()
     }
 

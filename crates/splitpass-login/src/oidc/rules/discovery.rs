@@ -3,6 +3,7 @@
 use serde_json::{Value, json};
 use strum::VariantNames as _;
 
+use super::apis::Apis;
 use super::authorization::ResponseMode;
 use super::clients::{AuthenticationMethod, GrantType};
 use super::jws::Algorithm;
@@ -11,19 +12,22 @@ use super::tokens::Scopes;
 use super::*;
 
 /// Returns the provider's metadata. Add a member only together with a test that exercises it.
-pub fn build_metadata(issuer: &str, keys: &SigningKeys) -> Value {
+pub fn build_metadata(issuer: &str, keys: &SigningKeys, apis: &Apis) -> Value {
     let id_token_algorithms: Vec<_> =
         Algorithm::ASYMMETRIC.into_iter().filter(|it| keys.supports(*it)).collect();
     let assertion_algorithms = [&[Algorithm::Hs256][..], &Algorithm::ASYMMETRIC].concat();
+    let mut scopes: Vec<&str> = Scopes::ALL.list_names().collect();
+    scopes.extend(apis.list_scopes());
     json!({
         "issuer": issuer,
         "authorization_endpoint": format!("{issuer}{AUTHORIZATION_PATH}"),
         "token_endpoint": format!("{issuer}{TOKEN_PATH}"),
         "userinfo_endpoint": format!("{issuer}{USERINFO_PATH}"),
         "revocation_endpoint": format!("{issuer}{REVOCATION_PATH}"),
+        "introspection_endpoint": format!("{issuer}{INTROSPECTION_PATH}"),
         "end_session_endpoint": format!("{issuer}{LOGOUT_PATH}"),
         "jwks_uri": format!("{issuer}{JWKS_PATH}"),
-        "scopes_supported": Scopes::ALL.list_names().collect::<Vec<_>>(),
+        "scopes_supported": scopes,
         "claims_supported": ["sub", "email", "email_verified", "sid", "auth_time", "iss"],
         "subject_types_supported": ["public"],
         "response_types_supported": ["code"],

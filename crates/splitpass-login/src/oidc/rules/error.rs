@@ -8,6 +8,8 @@ use serde::Serialize;
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum OAuthCode {
+    AccessDenied,
+    ConsentRequired,
     InsufficientScope,
     InvalidClient,
     InvalidDpopProof,
@@ -15,6 +17,7 @@ pub enum OAuthCode {
     InvalidRedirectUri,
     InvalidRequest,
     InvalidScope,
+    InvalidTarget,
     InvalidToken,
     LoginRequired,
     RegistrationNotSupported,

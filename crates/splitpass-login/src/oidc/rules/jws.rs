@@ -50,7 +50,7 @@ pub struct Header {
 }
 
 /// The claim `aud`.
-#[derive(Deserialize)]
+#[derive(Deserialize, Serialize)]
 #[serde(untagged)]
 pub enum Audience {
     One(String),

@@ -1,7 +1,9 @@
 //! The rules of OAuth 2.0 and OpenID Connect. Nothing here reads a clock, a file or a socket.
 
+pub mod apis;
 pub mod authentication;
 pub mod authorization;
+pub mod claims;
 pub mod clients;
 pub mod discovery;
 pub mod dpop;
@@ -10,12 +12,14 @@ pub mod jws;
 pub mod keys;
 pub mod logout;
 pub mod parameters;
+pub mod permissions;
 pub mod tokens;
 
 #[cfg(test)]
 mod tests;
 
 pub const AUTHORIZATION_PATH: &str = "/oidc/authorize";
+pub const INTROSPECTION_PATH: &str = "/oidc/introspect";
 pub const JWKS_PATH: &str = "/oidc/jwks";
 pub const LOGOUT_PATH: &str = "/oidc/logout";
 pub const METADATA_PATHS: [&str; 2] =

@@ -12,9 +12,13 @@ impl<'a> Parameters<'a> {
         Self(form_urlencoded::parse(encoded).filter(|(_, value)| !value.is_empty()).collect())
     }
 
+    pub fn list(&self, name: &'static str) -> impl Iterator<Item = &str> {
+        self.0.iter().filter(move |(key, _)| key == name).map(|(_, value)| &**value)
+    }
+
     /// Fails if `name` is repeated.
     pub fn find(&self, name: &'static str) -> Result<Option<&str>> {
-        let mut values = self.0.iter().filter(|(key, _)| key == name).map(|(_, value)| &**value);
+        let mut values = self.list(name);
         match (values.next(), values.next()) {
             (value, None) => Ok(value),
             _ => Err(OAuthCode::InvalidRequest.describe(format!("{name} is repeated"))),

@@ -54,7 +54,7 @@ static CLIENTS: LazyLock<Clients> = LazyLock::new(|| {
             json!({ method: "none", "application_type": "native", "redirect_uris": native_uris }),
         ),
     ];
-    Clients::parse(&clients, &KEYS).unwrap()
+    Clients::parse(&clients, &KEYS, &Default::default()).unwrap()
 });
 
 fn merge_members(mut object: Value, members: Value) -> Value {
@@ -154,7 +154,9 @@ fn accepts_only_a_login_that_is_recent_enough() {
         assert!(request.accepts_login(Login { time: NOW, ..LOGIN }));
         assert!(request.is_current(&CLIENTS, NOW + 3_599_999));
         assert!(!request.is_current(&CLIENTS, NOW + 3_600_000));
-        assert!(!request.is_current(&Clients::parse(&[], &KEYS).unwrap(), NOW));
+        assert!(
+            !request.is_current(&Clients::parse(&[], &KEYS, &Default::default()).unwrap(), NOW)
+        );
     }
 }
 
@@ -364,8 +366,9 @@ fn publishes_no_private_member_and_names_an_invalid_key() {
 fn names_the_cause_of_an_invalid_client() {
     let client =
         json!({ "client_id": "a", "client_secret": "s", "redirect_uris": ["https://a.example/"] });
-    let describe_error =
-        |entries: &[Value]| format!("{:#}", Clients::parse(entries, &KEYS).err().unwrap());
+    let describe_error = |entries: &[Value]| {
+        format!("{:#}", Clients::parse(entries, &KEYS, &Default::default()).err().unwrap())
+    };
     let repeated = [client.clone(), client.clone()];
     assert_eq!(describe_error(&repeated), "clients: two clients have the client_id a");
     for (changes, expected) in [

@@ -6,12 +6,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools as _;
 use serde::{Deserialize, Serialize};
 
+use super::apis::AccessList;
 use super::authorization::select_redirect_uri;
+use super::claims::ACCESS_TOKEN_TYPE;
 use super::clients::{Client, GrantType};
 use super::error::OAuthCode::*;
 use super::error::Result;
 use super::jws::{Audience, Jwt};
 use super::parameters::Parameters;
+use super::permissions::TokenScope;
 use crate::factors::Assurance;
 use crate::secrets::{encode_base64url, hash_secret};
 
@@ -20,13 +23,15 @@ pub const ID_TOKEN_TYPE: &str = "JWT";
 const ID_TOKEN_LIFETIME_SECONDS: i64 = 600;
 /// Outlasts a code and the access token that it gives.
 const GRANT_LIFETIME_MS: i64 = 2 * ACCESS_TOKEN_LIFETIME_SECONDS * 1000;
+/// Ends the key of an offline grant's rows. No other key has it.
+const OFFLINE_SUFFIX: char = '+';
 
 /// A set of the scopes that the service knows.
-#[derive(BorshDeserialize, BorshSerialize, Clone, Copy, Debug, PartialEq)]
+#[derive(BorshDeserialize, BorshSerialize, Clone, Copy, Debug, Default, PartialEq)]
 pub struct Scopes(u8);
 
 /// What one authorization request has given a client. Each of its codes and tokens has a copy.
-#[derive(BorshDeserialize, BorshSerialize, Clone)]
+#[derive(BorshDeserialize, BorshSerialize, Clone, Default)]
 pub struct Grant {
     /// The database holds only [`Self::derive_id`], so its reader cannot build a refresh token
     /// even with `lookupKey`, which never changes.
@@ -37,6 +42,16 @@ pub struct Grant {
     /// Of the DPoP key without which this copy is useless.
     pub key_thumbprint: Option<String>,
     pub assurance: Assurance,
+    pub apis: AccessList,
+    /// Set at the code's redemption, if the grant outlives the browser's session.
+    pub offline: Option<OfflineTerms>,
+}
+
+#[derive(BorshDeserialize, BorshSerialize, Clone)]
+pub struct OfflineTerms {
+    /// The browser's session, which stays the `sid` of the grant's ID tokens.
+    pub session_id: String,
+    pub expiry_time: i64,
 }
 
 #[derive(BorshDeserialize, BorshSerialize)]
@@ -57,6 +72,7 @@ pub struct AccessToken {
 
 /// A rotating token is valid while the last one that its grant has accepted is itself or its parent.
 /// So a client can repeat a refresh whose response was lost, and any other reuse shows a theft.
+/// A client's grace period limits the time for that repetition.
 #[derive(BorshDeserialize, BorshSerialize)]
 pub struct RefreshToken {
     pub grant: Grant,
@@ -140,10 +156,16 @@ impl Grant {
 
     /// Returns the key of the grant's row. The secret of a grant from 0.4.1 or earlier is its key.
     pub fn derive_id(&self) -> String {
-        match self.secret.split_once(':') {
+        let mut id = match self.secret.split_once(':') {
             Some((time, entropy)) => format!("{time}:{}", &hash_secret(entropy)[..22]),
             None => self.secret.clone(),
-        }
+        };
+        id.extend(self.offline.as_ref().map(|_| OFFLINE_SUFFIX));
+        id
+    }
+
+    pub fn is_offline_id(id: &str) -> bool {
+        id.ends_with(OFFLINE_SUFFIX)
     }
 
     /// Returns whether the row `id` is from 0.4.1 or earlier.
@@ -153,14 +175,27 @@ impl Grant {
 
     /// Returns when its row may be deleted. One with a refresh token lasts as long as its session.
     pub fn get_expiry_time(&self, now: i64) -> Option<i64> {
-        (!self.scopes.contains(Scopes::OFFLINE_ACCESS)).then_some(now + GRANT_LIFETIME_MS)
+        (!self.scopes.contains(Scopes::OFFLINE_ACCESS))
+            .then_some(Self::get_default_expiry_time(now))
+    }
+
+    /// Returns when a row without a refresh token may be deleted.
+    pub fn get_default_expiry_time(now: i64) -> i64 {
+        now + GRANT_LIFETIME_MS
     }
 
     /// `proven_thumbprint` is that of the request's DPoP proof.
-    pub fn create_access_token(&self, proven_thumbprint: Option<&str>, now: i64) -> AccessToken {
+    pub fn create_access_token(
+        &self,
+        scopes: Scopes,
+        proven_thumbprint: Option<&str>,
+        now: i64,
+    ) -> AccessToken {
         let key_thumbprint = proven_thumbprint.map(str::to_owned);
-        let grant = Self { key_thumbprint, login_time: None, ..self.clone() };
-        AccessToken { grant, expiry_time: now + ACCESS_TOKEN_LIFETIME_SECONDS * 1000 }
+        let apis = AccessList::default();
+        let grant = Self { scopes, apis, key_thumbprint, login_time: None, ..self.clone() };
+        let max_time = self.offline.as_ref().map_or(i64::MAX, |terms| terms.expiry_time);
+        AccessToken { grant, expiry_time: max_time.min(now + ACCESS_TOKEN_LIFETIME_SECONDS * 1000) }
     }
 
     /// Returns the grant's first refresh token, if it has any.
@@ -198,10 +233,16 @@ impl Grant {
         }
     }
 
-    fn check_holder(&self, client: &Client, proven_thumbprint: Option<&str>) -> Result<()> {
+    /// Fails unless `client` has this grant, and a reload has not taken its kind away.
+    pub fn check_client(&self, client: &Client) -> Result<()> {
         InvalidGrant.require(self.client_id == client.id, "the grant is another client's")?;
-        let has_proof = proven_thumbprint.is_some() || !client.requires_dpop;
-        InvalidGrant.require(has_proof, "the client must send a DPoP proof")?;
+        let is_allowed = self.offline.is_none() || client.get_offline_lifetime_ms().is_some();
+        InvalidGrant.require(is_allowed, "the client no longer has offline access")
+    }
+
+    fn check_holder(&self, client: &Client, proven_thumbprint: Option<&str>) -> Result<()> {
+        self.check_client(client)?;
+        client.check_proof(proven_thumbprint)?;
         let bound_thumbprint = self.key_thumbprint.as_deref();
         let has_key = bound_thumbprint.is_none() || bound_thumbprint == proven_thumbprint;
         InvalidGrant.require(has_key, "the grant is bound to another DPoP key")
@@ -209,14 +250,15 @@ impl Grant {
 }
 
 impl AuthorizationCode {
-    /// Checks all of a token request but that the code is unused and its session valid.
+    /// Checks all of a token request but that the code is unused and its session valid. Returns the
+    /// scope of its access token.
     pub fn check_redemption(
         &self,
         parameters: &Parameters,
         client: &Client,
         proven_thumbprint: Option<&str>,
         now: i64,
-    ) -> Result<()> {
+    ) -> Result<TokenScope> {
         self.grant.check_holder(client, proven_thumbprint)?;
         InvalidGrant.require(now < self.expiry_time, "the code has expired")?;
         let has_same_uri = select_redirect_uri(parameters, client)? == self.redirect_uri;
@@ -227,28 +269,38 @@ impl AuthorizationCode {
             verifier.is_none_or(is_code_verifier)
                 && verifier.map(hash_secret) == self.code_challenge,
             "code_verifier does not match the code_challenge",
-        )
+        )?;
+        let granted = (self.grant.scopes, &self.grant.apis);
+        client.narrow_scopes(parameters, granted, GrantType::AuthorizationCode)
+    }
+
+    /// Returns the grant of the code's tokens, if that outlives the browser's session.
+    pub fn create_offline_grant(&self, client: &Client, now: i64) -> Option<Grant> {
+        self.grant.scopes.contains(Scopes::OFFLINE_ACCESS).then_some(())?;
+        let expiry_time = now + client.get_offline_lifetime_ms()?;
+        let terms = OfflineTerms { session_id: self.session_id.clone(), expiry_time };
+        Some(Grant { offline: Some(terms), ..self.grant.clone() })
     }
 }
 
 impl RefreshToken {
-    /// Returns the grant of the new access token, whose scopes the request may narrow.
+    /// Returns the scope of the new access token, which the request may narrow.
     pub fn check_refresh(
         &self,
         parameters: &Parameters,
         client: &Client,
         proven_thumbprint: Option<&str>,
-    ) -> Result<Grant> {
+    ) -> Result<TokenScope> {
         self.grant.check_holder(client, proven_thumbprint)?;
-        let scopes = parameters.find("scope")?.map_or(self.grant.scopes, Scopes::parse);
-        let is_granted = self.grant.scopes.contains(scopes) && !scopes.is_empty();
-        InvalidScope.require(is_granted, "the refresh token does not have this scope")?;
-        Ok(Grant { scopes, ..self.grant.clone() })
+        let granted = (self.grant.scopes, &self.grant.apis);
+        client.narrow_scopes(parameters, granted, GrantType::RefreshToken)
     }
 
-    /// A token that anyone could use is replaced at each use (RFC 9700, section 4.14.2).
+    /// A token that anyone could use is replaced at each use (RFC 9700, section 4.14.2), and so is
+    /// each token of a client with a grace period.
     pub fn is_rotating(&self, client: &Client) -> bool {
-        client.is_public() && self.grant.key_thumbprint.is_none()
+        (client.is_public() && self.grant.key_thumbprint.is_none())
+            || client.get_refresh_grace_ms().is_some()
     }
 
     pub fn create_successor(&self, id: i64) -> Self {
@@ -259,7 +311,9 @@ impl RefreshToken {
 impl Hint {
     /// The caller verifies the signature.
     pub fn parse<'a>(text: &'a str, issuer: &str) -> Option<Jwt<'a, Self>> {
-        Jwt::<Self>::parse(text).filter(|it| it.claims.iss == issuer && it.claims.events.is_none())
+        let jwt = Jwt::<Self>::parse(text);
+        let jwt = jwt.filter(|it| it.header.typ.as_deref() != Some(ACCESS_TOKEN_TYPE));
+        jwt.filter(|it| it.claims.iss == issuer && it.claims.events.is_none())
     }
 
     pub fn get_client_id(&self) -> Option<&str> {

@@ -1,0 +1,100 @@
+//! Refresh tokens: their encoding, and their rotation in the row of their grant.
+
+use borsh::BorshDeserialize;
+use const_format::concatcp;
+
+use super::rules::clients::Client;
+use super::rules::tokens::{Grant, RefreshToken, Scopes};
+use crate::database::{BatchQuery, Value, params};
+use crate::error::ApiError;
+use crate::service::Service;
+
+const PURPOSE: &str = "refresh token 2";
+const FIRST_PURPOSE: &str = "refresh token";
+
+/// `$2` is the token's `id`, `$3` its `parent_id`, and `$4` the start of the grace period.
+const IS_USABLE: &str =
+    "id = $1 AND (refresh_token_id = $3 OR (refresh_token_id = $2 AND refresh_time > $4))";
+
+/// A repetition keeps `refresh_time`, so it does not extend the grace period.
+pub const ROTATE_TOKEN: BatchQuery = BatchQuery {
+    postgresql: "UPDATE grants SET refresh_token_id = token_id,
+            refresh_time = CASE WHEN refresh_token_id = token_id THEN refresh_time ELSE time END
+        FROM unnest($1, $2, $3, $4, $5) WITH ORDINALITY
+            AS input (id, token_id, parent_id, min_time, time, index)
+        WHERE grants.id = input.id AND (refresh_token_id = parent_id
+            OR (refresh_token_id = token_id AND refresh_time > min_time))
+        RETURNING index",
+    sqlite: concatcp!(
+        "UPDATE grants SET refresh_token_id = $2,
+            refresh_time = CASE WHEN refresh_token_id = $2 THEN refresh_time ELSE $5 END WHERE ",
+        IS_USABLE,
+        " RETURNING id"
+    ),
+};
+
+/// A token from before migration 006.
+#[derive(BorshDeserialize)]
+struct FirstFormat {
+    secret: String,
+    client_id: String,
+    scopes: Scopes,
+    login_time: Option<i64>,
+    key_thumbprint: Option<String>,
+    id: i64,
+    parent_id: i64,
+}
+
+pub fn seal_token(service: &Service, token: &RefreshToken) -> String {
+    service.oidc.refresh_keys.seal(PURPOSE, token)
+}
+
+pub async fn open_token(service: &Service, text: &str) -> Result<Option<RefreshToken>, ApiError> {
+    let keys = &service.oidc.refresh_keys;
+    let open_first_format = || keys.unseal::<FirstFormat>(FIRST_PURPOSE, text).map(Into::into);
+    match keys.unseal(PURPOSE, text).or_else(open_first_format) {
+        None => service.oidc.stored_tokens.find_refresh_token(text).await,
+        token => Ok(token),
+    }
+}
+
+/// Records the use of a rotating token, and returns whether that is valid.
+pub async fn use_token(
+    service: &Service,
+    token: &RefreshToken,
+    client: &Client,
+    now: i64,
+) -> Result<bool, ApiError> {
+    let values = [list_values(token, client, now), params![now]].concat();
+    // A batch updates a row once, so it may have skipped a valid repetition.
+    Ok(service.oidc.queries.rotate_token.run(values.clone()).await?.is_some()
+        || service.database.query_optional(ROTATE_TOKEN.sqlite, values).await?.is_some())
+}
+
+/// Returns whether a refresh with `token` would be valid, unless its grant has ended.
+pub async fn is_usable(
+    service: &Service,
+    token: &RefreshToken,
+    client: &Client,
+    now: i64,
+) -> Result<bool, ApiError> {
+    let sql = concatcp!("SELECT 1 FROM grants WHERE ", IS_USABLE);
+    let find_row = service.database.query_optional(sql, list_values(token, client, now));
+    Ok(token.grant.check_client(client).is_ok()
+        && (!token.is_rotating(client) || find_row.await?.is_some()))
+}
+
+fn list_values(token: &RefreshToken, client: &Client, now: i64) -> Vec<Value> {
+    let min_time = client.get_refresh_grace_ms().map_or(-1, |grace_ms| now - grace_ms);
+    params![token.grant.derive_id(), token.id, token.parent_id, min_time]
+}
+
+impl From<FirstFormat> for RefreshToken {
+    fn from(token: FirstFormat) -> Self {
+        let FirstFormat { secret, client_id, scopes, login_time, key_thumbprint, id, parent_id } =
+            token;
+        let grant =
+            Grant { secret, client_id, scopes, login_time, key_thumbprint, ..Grant::default() };
+        Self { grant, id, parent_id }
+    }
+}
