@@ -2,6 +2,7 @@
 
 import type { Challenge, Token } from "splitpass";
 
+import type { FactorApi, FactorErrorCode, FactorPage, FactorPrompt } from "./protocol-factors.js";
 import type { SessionApi, SessionPage } from "./protocol-sessions.js";
 
 /** `password` links set a password, `login` links admit a browser, `address` links confirm one. */
@@ -32,6 +33,7 @@ export interface Application {
 }
 
 export type Page =
+  | FactorPage
   | SessionPage
   | {
       name: "login";
@@ -88,13 +90,19 @@ type Empty = Record<string, never>;
 type Owner = { username?: string };
 
 /** Each path under `/api/`, with its request and its response. */
-export interface Api extends SessionApi {
+export interface Api extends FactorApi, SessionApi {
   lookup: [{ email: string }, { username: string; isLegacy: boolean; challenge: Challenge }];
   "recovery/start": [{ email: string }, { username: string; canRecover: boolean }];
   report: [{ email: string; failure: "wrong_password" | "throttled" | "unavailable" }, Empty];
   challenge: [Empty, Challenge];
-  /** `location` completes the `authorizationRequest`, and ends it if `isCodeSettled`. */
-  login: [LoginProof & LoginContext, AccountSummary & { location?: string }];
+  /**
+   * `location` completes the `authorizationRequest`, and ends it if `isCodeSettled`. A response with
+   * `factorPrompt` has no other member.
+   */
+  login: [
+    LoginProof & LoginContext,
+    AccountSummary & { location?: string; factorPrompt?: FactorPrompt },
+  ];
   mail: [{ kind: MailKind; email: string; returnPath: string }, Empty];
   "link/inspect": [
     { link: string },
@@ -125,6 +133,7 @@ export interface Api extends SessionApi {
 }
 
 type ErrorCode =
+  | FactorErrorCode
   | "invalid_request"
   | "invalid_address"
   | "invalid_credentials"

@@ -69,8 +69,12 @@ describe("Basic OP", { concurrency: 4 }, () => {
     login_hint: { login_hint: "buffy@example.com" },
     ui_locales: { ui_locales: "se" },
     claims_locales: { claims_locales: "se" },
-    acr_values: { acr_values: "1 2" },
-    "an essential claim": { claims: '{"userinfo":{"name":{"essential":true}}}' },
+    acr_values: {
+      acr_values: "urn:splitpass:acr:password urn:splitpass:acr:mfa phr",
+    },
+    "an essential claim": {
+      claims: '{"userinfo":{"name":{"essential":true}}}',
+    },
     "prompt=none": { prompt: "none" },
     "response_mode=query": { response_mode: "query" },
     "a state and a nonce of any characters": { state: '<"&+%2F é#>', nonce: '"\\ é' },

@@ -49,6 +49,9 @@ pub struct ImportOptions {
     /// The columns that count as absent. Any other that is unknown, or that holds a second factor or a
     /// required action, rejects its row. Default: none.
     pub ignored_columns: Vec<String>,
+    /// Whether the login service imports Keycloak's second factors from the same input, so that they
+    /// reject no row. Default: `false`.
+    pub imports_factors: bool,
 }
 
 /// The number of rows with each result.
@@ -127,6 +130,7 @@ impl Default for ImportOptions {
             source: rand::random(),
             hashes: HashOptions::default(),
             ignored_columns: Vec::new(),
+            imports_factors: false,
         }
     }
 }
@@ -161,8 +165,9 @@ impl LegacyAccounts {
             commit_time: Instant::now(),
             summary: ImportSummary::default(),
         };
-        let ImportOptions { hashes, ignored_columns, .. } = importer.options.clone();
-        let reader = HashReader::new(input, hashes, ignored_columns)?;
+        let ImportOptions { hashes, ignored_columns, imports_factors, .. } =
+            importer.options.clone();
+        let reader = HashReader::new(input, hashes, ignored_columns, imports_factors)?;
         let result = importer.import_all(reader).await;
         let last_commit = importer.start_commit().await;
         result.and(last_commit).and(importer.finish_commit().await)?;

@@ -31,9 +31,14 @@ pub(crate) struct HashReader<R> {
 }
 
 impl<R: Read> HashReader<R> {
-    pub fn new(input: R, options: HashOptions, ignored_columns: Vec<String>) -> io::Result<Self> {
+    pub fn new(
+        input: R,
+        options: HashOptions,
+        ignored_columns: Vec<String>,
+        imports_factors: bool,
+    ) -> io::Result<Self> {
         let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let rules = AccessRules { ignored_columns, unix_time };
+        let rules = AccessRules { ignored_columns, unix_time, imports_factors };
         let reader = RowReader::new(input, &[Column::Id, Column::Hash, Column::Salt], rules)?;
         Ok(Self { reader, options, queue: VecDeque::new(), truncated_lengths: BTreeSet::new() })
     }

@@ -10,6 +10,8 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use url::Url;
 
+use crate::factors::FactorConfig;
+
 const LOOPBACK_HOSTS: [&str; 3] = ["localhost", "127.0.0.1", "[::1]"];
 
 /// It has no `Debug`, because its URLs and clients hold passwords.
@@ -52,6 +54,8 @@ pub struct Config {
     /// The resource servers, which `oidc::Apis` checks.
     #[serde(default)]
     pub apis: Vec<serde_json::Value>,
+    #[serde(default)]
+    pub factors: FactorConfig,
     pub legacy: Option<LegacyConfig>,
     #[serde(default = "get_default_count::<336>")]
     pub session_lifetime_hours: NonZeroU32,
@@ -143,6 +147,7 @@ impl Config {
                 && (url.scheme() == "https" || (url.scheme() == "http" && is_loopback(&url)))
         });
         ensure!(is_secure_origin, "origin: expected https://HOST, without a path");
+        self.factors.check(Url::parse(&self.origin)?.host_str().unwrap_or_default())?;
         ensure!(self.tls.is_none() || self.is_https(), "tls: origin must be an https: URL");
         let is_smtp = matches!(self.mail.url.scheme(), "smtp" | "smtps");
         ensure!(is_smtp, "mail.url: expected an smtp: or smtps: URL");

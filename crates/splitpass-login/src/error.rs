@@ -24,6 +24,13 @@ pub enum ErrorCode {
     LinkClaimed,
     AddressTaken,
     CodeReplaced,
+    WrongCode,
+    WrongPasskey,
+    CodesLimited,
+    CeremonyExpired,
+    FreshLoginRequired,
+    FactorRequired,
+    TooManyFactors,
     Throttled,
     RateLimited,
     InternalError,
@@ -46,15 +53,24 @@ impl ErrorCode {
     pub fn get_status(self) -> StatusCode {
         match self {
             Self::InvalidRequest | Self::InvalidAddress => StatusCode::BAD_REQUEST,
-            Self::InvalidCredentials | Self::LoginRequired => StatusCode::UNAUTHORIZED,
+            Self::InvalidCredentials
+            | Self::LoginRequired
+            | Self::WrongCode
+            | Self::WrongPasskey => StatusCode::UNAUTHORIZED,
             Self::ForbiddenOrigin
             | Self::CookiesRequired
             | Self::LinkRequired
+            | Self::FreshLoginRequired
             | Self::NotGranted
             | Self::Suspended => StatusCode::FORBIDDEN,
-            Self::InvalidLink | Self::LinkClaimed => StatusCode::GONE,
-            Self::AddressTaken | Self::CodeReplaced => StatusCode::CONFLICT,
-            Self::Throttled | Self::RateLimited => StatusCode::TOO_MANY_REQUESTS,
+            Self::InvalidLink | Self::LinkClaimed | Self::CeremonyExpired => StatusCode::GONE,
+            Self::AddressTaken
+            | Self::CodeReplaced
+            | Self::FactorRequired
+            | Self::TooManyFactors => StatusCode::CONFLICT,
+            Self::Throttled | Self::RateLimited | Self::CodesLimited => {
+                StatusCode::TOO_MANY_REQUESTS
+            }
             Self::InternalError => StatusCode::INTERNAL_SERVER_ERROR,
             Self::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
         }

@@ -8,6 +8,7 @@ use http::{HeaderMap, HeaderValue};
 use serde_json::{Value, json};
 
 use crate::config::{Config, parse_json};
+pub use crate::factors::fuzzing::{create_factor_seed, parse_factor};
 use crate::http::find_cookie;
 use crate::oidc::rules::apis::Apis;
 use crate::oidc::rules::authentication::Credentials;
@@ -28,7 +29,8 @@ use crate::secrets::{decode_base64url, encode_base64url};
 /// Well-formed inputs of [`parse_request`].
 pub const REQUEST_SEEDS: [&str; 6] = [
     "client_id=web&response_type=code&scope=openid+read&nonce=n&resource=urn:api",
-    "client_id=web&response_type=code&scope=openid+email&nonce=n&state=s&max_age=60&prompt=login",
+    "client_id=web&response_type=code&scope=openid+email&nonce=n&state=s&max_age=60&prompt=login\
+     &acr_values=phr",
     "client_id=app&redirect_uri=http://127.0.0.1:80/callback&response_type=code&scope=openid\
      &response_mode=fragment&code_challenge_method=S256\
      &code_challenge=E9Melhoa2OwvFrEMTJguCHaoeK1t8URWbuGJSstw-cM",
@@ -93,7 +95,7 @@ pub fn parse_request(bytes: &[u8]) {
     let parameters = Parameters::parse(bytes);
     if let Ok((target, client)) = ResponseTarget::parse(&parameters, &CLIENTS) {
         let request = AuthorizationRequest::parse(&parameters, target.clone(), client, NOW);
-        let login = Login { session_id: "session", subject: "user", time: NOW };
+        let login = Login { session_id: "session", subject: "user", time: NOW, factor: None };
         let result = request.map(|request| {
             let code = request.create_code(login, [0; 16], NOW);
             assert!(code.code_challenge.is_some() || (code.nonce.is_some() && !client.is_public()));

@@ -7,6 +7,8 @@ use http::StatusCode;
 use http::header::LOCATION;
 use serde::{Deserialize, Serialize};
 
+use crate::factors::FactorPrompt;
+
 const DEFAULT_RETURN_PATH: &str = "/account";
 
 /// The type `Page` of `apps/login/src/protocol.ts`. A handler returns it as its response, and the
@@ -54,6 +56,12 @@ pub enum Page {
         request_id: String,
         return_path: ReturnPath,
     },
+    SecondFactor {
+        prompt: FactorPrompt,
+        return_path: ReturnPath,
+    },
+    /// The other members of a `FactorsPageData`.
+    Factors(serde_json::Value),
     SaveCode {
         /// An `AccountSummary`.
         account: serde_json::Value,

@@ -2,8 +2,10 @@
 //!
 //! Every column has a [`Rule`] or is refused, because an unknown one may hold a ban or a second factor.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
+use crate::factors::{Credentials, ExportedFactor, select_factors};
 use crate::rules::{Rule, find_rule};
 use crate::values::{is_later_than, is_null, is_set, parse_boolean};
 use crate::{FormatError, keycloak};
@@ -22,9 +24,27 @@ pub struct AccessRules {
     pub ignored_columns: Vec<String>,
     /// The current time since 1970, with which the end of a ban is compared.
     pub unix_time: Duration,
+    /// Whether the login service will check Keycloak's second factors. Otherwise each rejects its row.
+    pub imports_factors: bool,
 }
 
 impl AccessRules {
+    /// Returns the factors that are imported, and removes the `members` that announce them.
+    pub(crate) fn extract_factors(
+        &self,
+        members: &mut Vec<(String, String)>,
+        credentials: Credentials,
+    ) -> Result<Vec<ExportedFactor>, FormatError> {
+        let mut factors = select_factors(credentials);
+        factors.retain(|factor| !self.is_ignored(&factor.column));
+        if let Some(factor) = factors.first().filter(|_| !self.imports_factors) {
+            return Err(FormatError::ImportableFactor(factor.column.clone()));
+        }
+        let columns: HashSet<_> = factors.iter().map(|factor| &factor.column).collect();
+        members.retain(|(name, _)| !columns.contains(name));
+        Ok(factors)
+    }
+
     /// Returns whether the user with these names and values is suspended.
     pub(crate) fn check_members(&self, members: &[(String, String)]) -> Result<bool, FormatError> {
         let names = members.iter().map(|(name, _)| name.as_str());

@@ -1,6 +1,7 @@
 //! The columns that a caller can ask for, and their names in other systems' exports.
 
 use crate::FormatError;
+use crate::factors::Credentials;
 
 /// A column of CSV, or a member of a JSON object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +34,7 @@ pub(crate) struct Cells {
     pub selected: Vec<(Column, Result<String, FormatError>)>,
     /// The name and the text of every column.
     pub members: Vec<(String, String)>,
+    pub credentials: Credentials,
 }
 
 impl RawRow {

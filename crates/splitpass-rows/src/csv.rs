@@ -135,7 +135,7 @@ impl CsvReader {
                     (name, text) => Some((name.to_owned(), text.to_owned())),
                 }
             });
-        Ok(Cells { selected, members: members.collect() })
+        Ok(Cells { selected, members: members.collect(), credentials: Vec::new() })
     }
 }
 

@@ -8,6 +8,7 @@ use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 
 use crate::column::{Cells, RawRow};
+use crate::factors::read_credentials;
 use crate::rules::{Rule, find_rule};
 use crate::source::{LINE_ENDS, Source};
 use crate::{Column, FormatError, MAX_ROW_BYTES, keycloak};
@@ -59,7 +60,9 @@ pub(crate) fn parse_fields(text: &str, columns: &[Column]) -> Result<Cells, Form
         serde_json::from_str(text).map_err(|error| FormatError::Json(error.column()))?;
     let get_text = |column: Column| column.check_text(&members.get_text(column)?);
     let selected = columns.iter().map(|column| (*column, get_text(*column))).collect();
-    Ok(Cells { selected, members: members.into_texts() })
+    let credentials = members.0.iter().filter(|(name, _)| name == "credentials");
+    let credentials = credentials.flat_map(|(_, value)| read_credentials(value)).collect();
+    Ok(Cells { selected, members: members.into_texts(), credentials })
 }
 
 impl Members {

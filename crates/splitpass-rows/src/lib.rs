@@ -5,6 +5,7 @@ mod access;
 mod column;
 mod csv;
 mod document;
+mod factors;
 mod firebase;
 mod json;
 mod keycloak;
@@ -21,6 +22,7 @@ use std::io::{self, BufReader, Chain, Cursor, Read};
 pub use access::AccessRules;
 pub use column::{Column, Fields};
 use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
+pub use factors::{ExportedFactor, ExportedSecret};
 pub use list::{ListEntry, ListReader};
 pub use users::{User, UserReader, UserRow};
 
@@ -43,6 +45,8 @@ pub struct Row {
     pub fields: Fields,
     /// Whether the old system refuses the user's logins.
     pub is_suspended: bool,
+    /// Empty without [`AccessRules::imports_factors`].
+    pub factors: Vec<ExportedFactor>,
     /// [`Column::Id`], even if another column has an error. Only the first row with an id counts,
     /// so that readers of different columns never combine two users.
     pub id: Option<String>,
@@ -112,6 +116,11 @@ pub enum FormatError {
     )]
     SecondFactor(String),
     #[error(
+        "`{0}` is a second factor; if the login service's import-users reads this file too, pass \
+         --with-factors, or to let the password alone log this user in, --ignore-columns '{0}'"
+    )]
+    ImportableFactor(String),
+    #[error(
         "`{0}` requires a step at the next login, which cannot be imported; to let this user log \
          in without it, pass --ignore-columns '{0}'"
     )]
@@ -131,13 +140,14 @@ impl Row {
     fn new(RawRow { lines, cells }: RawRow, rules: &AccessRules) -> Self {
         let id = cells.iter().flat_map(|it| &it.selected).find(|cell| cell.0 == Column::Id);
         let id = id.and_then(|cell| cell.1.clone().ok());
-        let mut is_suspended = false;
-        let fields = cells.and_then(|Cells { selected, members }| {
+        let (mut is_suspended, mut factors) = (false, Vec::new());
+        let fields = cells.and_then(|Cells { selected, mut members, credentials }| {
             let fields = selected.into_iter().map(|cell| cell.1).collect::<Fields>()?;
+            factors = rules.extract_factors(&mut members, credentials)?;
             is_suspended = rules.check_members(&members)?;
             Ok(fields)
         });
-        Self { lines, id, fields, is_suspended }
+        Self { lines, id, fields, is_suspended, factors }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::io::{self, Read};
 
 use crate::values::{is_null, parse_boolean};
-use crate::{AccessRules, Column, FormatError, Row, RowReader};
+use crate::{AccessRules, Column, ExportedFactor, FormatError, Row, RowReader};
 
 /// Yields the users of one input. A bad row does not stop it.
 pub struct UserReader<R>(RowReader<R>);
@@ -29,6 +29,8 @@ pub struct User {
     pub is_email_verified: bool,
     /// Whether the old system refuses the user's logins.
     pub is_suspended: bool,
+    /// As [`Row::factors`].
+    pub factors: Vec<ExportedFactor>,
 }
 
 impl<R: Read> UserReader<R> {
@@ -39,14 +41,14 @@ impl<R: Read> UserReader<R> {
 
     /// As [`RowReader::read_row`].
     pub fn read_row(&mut self) -> io::Result<Option<UserRow>> {
-        Ok(self.0.read_row()?.map(|Row { lines, id, fields, is_suspended }| {
+        Ok(self.0.read_row()?.map(|Row { lines, id, fields, is_suspended, factors }| {
             let user = fields.and_then(|fields| {
                 let [id, email, verified] =
                     fields.try_into().expect("three columns were requested");
                 let is_email_verified = !is_null(&verified)
                     && parse_boolean(&verified)
                         .ok_or_else(|| FormatError::Boolean("email_verified".to_owned()))?;
-                Ok(User { id, email, is_email_verified, is_suspended })
+                Ok(User { id, email, is_email_verified, is_suspended, factors })
             });
             UserRow { lines, id, user }
         }))

@@ -59,6 +59,9 @@ pub struct ImportArguments {
     /// action rejects its rows
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     ignore_columns: Vec<String>,
+    /// Accept Keycloak's second factors, which the login service's import-users reads from this file
+    #[arg(long)]
+    with_factors: bool,
     /// Print the counts as one JSON object
     #[arg(long)]
     json: bool,
@@ -92,6 +95,7 @@ pub fn run(arguments: ImportArguments) -> Result<()> {
     let hashes = HashOptions { digest_lengths: arguments.digest_length.clone(), firebase };
     let ignored_columns = arguments.ignore_columns.clone();
     let mut options = ImportOptions { concurrency, hashes, ignored_columns, ..Default::default() };
+    options.imports_factors = arguments.with_factors;
     let (metadata, bar) = (input.metadata()?, ProgressBar::no_length());
     if metadata.is_file() {
         let identity = [metadata.ino(), metadata.size()].map(u64::to_le_bytes);

@@ -101,7 +101,7 @@ interface FieldProps extends Children {
   input: InputHTMLAttributes<HTMLInputElement>;
 }
 
-function Field({ label, hint, input, children }: FieldProps) {
+export function Field({ label, hint, input, children }: FieldProps) {
   const id = useId();
   const textAttributes = { autocapitalize: "none", spellcheck: false } as const;
   return (

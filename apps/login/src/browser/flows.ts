@@ -2,6 +2,7 @@
 
 import { type Challenge, Client, type Token } from "splitpass";
 
+import type { FactorPrompt } from "../protocol-factors.js";
 import { type AccountSummary, ApiError, type LoginContext } from "../protocol.js";
 import {
   explainFailedLogin,
@@ -15,13 +16,13 @@ import {
 } from "./api.js";
 import { announceSession, hasOtherTabLoggedIn } from "./tab.js";
 
-export interface LoginResult {
-  account: AccountSummary;
+/** With `factorPrompt`, no session has started yet. */
+export type LoginResult = ({ account: AccountSummary } | { factorPrompt: FactorPrompt }) & {
   /** The redirect to the application, if the login has completed its request. */
   location?: string;
   /** Present until the user has confirmed that it is saved. */
   recoveryCode?: string;
-}
+};
 
 /** What a correct legacy password gives. */
 export interface Migration {
@@ -102,11 +103,12 @@ export async function startSession(
   // A request must outlast the view of a recovery code, after which the page's return path completes it.
   const authorizationRequest =
     recoveryCode || hasOtherTabLoggedIn ? undefined : context?.authorizationRequest;
-  const { location, ...account } = await post("login", {
+  const { location, factorPrompt, ...account } = await post("login", {
     ...proof,
     ...context,
     authorizationRequest,
   });
+  if (factorPrompt) return { factorPrompt, recoveryCode };
   announceSession(account);
   return { account, location, recoveryCode };
 }

@@ -4,7 +4,8 @@ import type { Page, PageData } from "../protocol.js";
 import { Flow, Form, ServiceName, View } from "./components.js";
 import { loadClient, logOut } from "./flows.js";
 import { AccountPage } from "./pages/account.js";
-import { SaveCodePage } from "./pages/completion.js";
+import { SaveCodePage, SecondFactorPage } from "./pages/completion.js";
+import { FactorsPage } from "./pages/factors.js";
 import { LinkPage } from "./pages/link.js";
 import {
   ForgotPasswordPage,
@@ -37,6 +38,10 @@ function renderPage(page: Page) {
       return <LinkPage />;
     case "account":
       return <AccountPage {...page} />;
+    case "factors":
+      return <FactorsPage {...page} />;
+    case "second-factor":
+      return <SecondFactorPage {...page} />;
     case "sessions":
       return <SessionsPage {...page} />;
     case "consent":

@@ -10,6 +10,7 @@ export interface ConfigFile {
   mail: { url: string; from: string };
   clients: Record<string, unknown>[];
   apis?: Record<string, unknown>[];
+  factors?: Record<string, unknown>;
   sessionLifetimeHours?: number;
   rateLimits?: Record<string, number>;
   legacy?: { migrationKeyFile: string; table: string; decoyFraction?: number };

@@ -16,7 +16,8 @@ interface Tables {
     Record<"is_link_required" | "session_epoch" | "code_serial" | "requested_code_serial", number> &
     Record<"cleanup_time", number | null>;
   items: Record<"key" | "value", string> & Record<"counter" | "expiry_time", number>;
-  sessions: Record<"id" | "account_id" | "token", string> & Record<"expiry_time", number>;
+  sessions: Record<"id" | "account_id" | "token", string> &
+    Record<"login_time" | "expiry_time", number>;
   grants: Record<"id" | "sid", string> & Record<"expiry_time", number | null>;
   events: Record<"account_id" | "type" | "source", string> & Record<"time", number>;
   messages: Record<"id", string> & Record<"request_time", number>;

@@ -45,7 +45,11 @@ export async function writeLegacyFile(directory: string, users: LegacyUser[]): P
 }
 
 /** Runs both imports, as the guide for providers does. */
-export async function importLegacyFile(deployment: Deployment): Promise<void> {
+export async function importLegacyFile(
+  deployment: Deployment,
+  file = "users.csv",
+  ...hashOptions: string[]
+): Promise<void> {
   const { directory, cluster } = deployment;
   const registrarKey = join(cluster.directory, "registrar.key");
   const options = [
@@ -55,10 +59,10 @@ export async function importLegacyFile(deployment: Deployment): Promise<void> {
   ];
   await runProgram(
     BINARY,
-    ["import", "users.csv", ...options, `--cluster=${cluster.clusterPath}`],
+    ["import", file, ...options, ...hashOptions, `--cluster=${cluster.clusterPath}`],
     {
       cwd: directory,
     },
   );
-  await deployment.runCommand("import-users", "users.csv");
+  await deployment.runCommand("import-users", file);
 }

@@ -21,6 +21,8 @@ pub struct Account {
     /// Whether the cluster may still hold a legacy account for `id`.
     pub has_legacy_account: bool,
     pub is_suspended: bool,
+    /// Whether a session needs a second factor.
+    pub has_factors: bool,
     /// Whether the next new password is admitted only in a browser that has used a link.
     pub is_link_required: bool,
     /// Whether that holds for every reset by ticket, since a ticket can outlast `is_link_required`.
@@ -79,6 +81,7 @@ impl Account {
             generation: row.get("generation")?,
             has_legacy_account: row.get("has_legacy_account")?,
             is_suspended: row.get("is_suspended")?,
+            has_factors: row.get("has_factors")?,
             is_link_required: row.get("is_link_required")?,
             is_reset_guarded: row.get("is_reset_guarded")?,
             is_change_pending: row.get("is_change_pending")?,

@@ -21,6 +21,9 @@ pub enum EventType {
     ReportedUnavailable,
     WrongLegacyPassword,
     SuspendedLogin,
+    /// The password was correct.
+    FactorRequested,
+    WrongFactor,
     PasswordLinkRequested,
     LoginLinkRequested,
     AddressLinkRequested,
@@ -29,6 +32,12 @@ pub enum EventType {
     PasswordReset,
     AddressChanged,
     RecoveryCodeRequested,
+    FactorAdded,
+    FactorRemoved,
+    /// Support staff have removed all factors.
+    FactorsReset,
+    BackupCodesCreated,
+    BackupCodeUsed,
     SessionEnded,
     SessionsEnded,
     GrantEnded,
@@ -57,11 +66,12 @@ pub struct Event {
 impl EventType {
     fn get_category(self) -> EventCategory {
         match self {
-            Self::Login | Self::Logout => EventCategory::Logins,
+            Self::Login | Self::Logout | Self::FactorRequested => EventCategory::Logins,
             Self::ReportedWrongPassword
             | Self::ReportedThrottled
             | Self::ReportedUnavailable
             | Self::WrongLegacyPassword
+            | Self::WrongFactor
             | Self::SuspendedLogin => EventCategory::Failures,
             Self::PasswordLinkRequested | Self::LoginLinkRequested | Self::AddressLinkRequested => {
                 EventCategory::Links

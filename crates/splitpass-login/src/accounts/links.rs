@@ -13,6 +13,7 @@ use super::account::Account;
 use super::store::{AccountStore, AccountTransaction};
 use crate::database::{Database, DatabaseError, Store};
 use crate::error::{ApiError, ErrorCode};
+use crate::factors::PendingLogin;
 use crate::http::Browser;
 use crate::pages::ReturnPath;
 use crate::secrets::hash_secret;
@@ -235,7 +236,7 @@ pub async fn find_completion(
     Ok(Store::new(database, "completion").get(&key).await?)
 }
 
-/// Ends the links that `browser` has claimed, and its permits.
+/// Ends the links that `browser` has claimed, its permits and its pending login.
 pub async fn forget_browser(database: &Database, browser: &Browser) -> Result<(), DatabaseError> {
     let Some(id) = browser.get_id() else { return Ok(()) };
     forget_browser_id(database, &id).await
@@ -243,6 +244,7 @@ pub async fn forget_browser(database: &Database, browser: &Browser) -> Result<()
 
 pub(super) async fn forget_browser_id(database: &Database, id: &str) -> Result<(), DatabaseError> {
     Store::new(database, "claim").replace_by_tag(id, &ENDED_CLAIMANT).await?;
+    PendingLogin::delete(database, id).await?;
     Store::new(database, "permit").delete_by_tags(&[id]).await?;
     Store::new(database, "completion").delete_by_tags(&[id]).await
 }

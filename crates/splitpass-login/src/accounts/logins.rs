@@ -18,6 +18,7 @@ use super::store::{AccountStore, AccountTransaction};
 use crate::config::Config;
 use crate::database::{BatchQuery, Database, DatabaseError, Row, Store, params};
 use crate::error::{ApiError, ErrorCode};
+use crate::factors::FactorKind;
 use crate::http::{Browser, Cookie};
 use crate::secrets::{create_secret, hash_secret};
 use crate::service::Service;
@@ -28,7 +29,8 @@ const MAX_CLOCK_SKEW_MS: i64 = 2000;
 
 const INSERTION: &str = "INSERT INTO sessions (id, browser_id, secret_hash, source, token,
     login_time, expiry_time, account_id, epoch, is_event_pending)";
-const IS_PLAIN: &str = "email IS NOT NULL AND is_suspended = 0 AND has_legacy_account = 0";
+const IS_PLAIN: &str = "email IS NOT NULL AND is_suspended = 0 AND has_legacy_account = 0
+    AND has_factors = 0";
 
 /// Inserts the session if the login changes nothing else. It returns no row otherwise.
 ///
@@ -162,6 +164,7 @@ pub async fn try_plain_login(
         session_epoch: row.get("session_epoch")?,
         login_time,
         token,
+        factor: None,
     };
     Ok(Some(NewSession { session, codes: CodeSerials::from_row(&row)?, secret, browser_secret }))
 }
@@ -196,8 +199,18 @@ pub fn check_logout_time(login: &VerifiedLogin, logout_time: i64) -> Result<(), 
     Ok(())
 }
 
+/// Refuses a login that began before a logout of its browser, after [`lock_browser`].
+pub async fn check_browser_logout(
+    database: &Database,
+    browser_id: &str,
+    login: &VerifiedLogin,
+) -> Result<(), ApiError> {
+    check_logout_time(login, Store::new(database, "logout").get(browser_id).await?.unwrap_or(0))
+}
+
 /// Replaces the browser's session, after [`use_challenge`] and [`lock_browser`]. A repeated login
-/// keeps the id, so that the applications' tokens stay valid.
+/// keeps the id, so that the applications' tokens stay valid. An account with factors needs
+/// `second_step`: the factor that has just been shown, and the time of the password.
 ///
 /// Returns `None` if a concurrent plain login has given the browser a row. Roll back and retry then.
 pub async fn start_session(
@@ -205,17 +218,21 @@ pub async fn start_session(
     config: &Config,
     browser: &Browser,
     (account, login): (&Account, &VerifiedLogin),
+    second_step: Option<(FactorKind, i64)>,
 ) -> Result<Option<NewSession>, ApiError> {
-    let draft = Draft::new(config, browser, login);
-    let logout_time =
-        Store::new(transaction, "logout").get(&hash_secret(&draft.browser_secret)).await?;
-    check_logout_time(login, logout_time.unwrap_or(0))?;
+    let (mut draft, (factor, password_time)) =
+        (Draft::new(config, browser, login), second_step.unzip());
+    if account.has_factors && factor.is_none() {
+        return Err(ErrorCode::LoginRequired.into());
+    }
+    draft.login_time = password_time.unwrap_or(draft.login_time);
+    check_browser_logout(transaction, &hash_secret(&draft.browser_secret), login).await?;
     let (mut renewed_id, mut ended_ids) = (None, Vec::new());
     for row in lock_browser_rows(transaction, browser).await? {
         let (id, account_id): (String, Option<String>) = (row.get("id")?, row.get("account_id")?);
         let is_renewable = account_id.as_ref() == Some(&account.id)
             && row.get::<i64>("epoch")? == account.session_epoch
-            && row.get::<i64>("expiry_time")? > draft.login_time;
+            && row.get::<i64>("expiry_time")? > get_time_ms();
         if is_renewable && renewed_id.is_none() {
             renewed_id = Some(id)
         } else {
@@ -228,10 +245,11 @@ pub async fn start_session(
     }
     let id = renewed_id.unwrap_or_else(|| login.id.clone());
     let sql = "UPDATE sessions SET browser_id = $2, secret_hash = $3, source = $4, token = $5,
-            login_time = $6, expiry_time = $7, account_id = $8, epoch = $9, is_event_pending = 1
+            login_time = $6, expiry_time = $7, account_id = $8, epoch = $9, is_event_pending = 1,
+            factor = $10
         WHERE id = $1";
     let mut parameters = draft.list_values(&id);
-    parameters.extend(params![&account.id, account.session_epoch]);
+    parameters.extend(params![&account.id, account.session_epoch, factor.map(<&str>::from)]);
     match transaction.execute(sql, parameters).await {
         Err(error) if error.is_unique_violation() => return Ok(None),
         Ok(0) => return Err(ErrorCode::InvalidCredentials.into()),
@@ -246,8 +264,28 @@ pub async fn start_session(
         session_epoch: account.session_epoch,
         login_time,
         token,
+        factor,
     };
     Ok(Some(NewSession { session, codes: account.codes, secret, browser_secret }))
+}
+
+/// Gives a session of a locked account an epoch and a factor, and returns its new cookie. A copy of
+/// the old cookie must not gain the new level.
+pub async fn update_session(
+    transaction: &AccountTransaction<'_>,
+    config: &Config,
+    session: &Session,
+    (epoch, factor): (i64, Option<FactorKind>),
+) -> Result<HeaderValue, ApiError> {
+    let sql = "UPDATE sessions SET secret_hash = $3, epoch = $4, factor = $5
+        WHERE id = $1 AND epoch = $2";
+    let (secret, factor) = (create_secret(), factor.map(<&str>::from));
+    let values = params![&session.id, session.session_epoch, hash_secret(&secret), epoch, factor];
+    if transaction.execute(sql, values).await? == 0 {
+        return Err(ErrorCode::LoginRequired.into());
+    }
+    let value = SessionCookie::format(transaction.store, &session.id, &secret);
+    Ok(Cookie::Session.format(config, &value, Some(get_lifetime(config))))
 }
 
 /// Ends the browser's session and its logins in progress, after [`lock_browser`].
@@ -271,13 +309,17 @@ pub async fn log_out(
         // It waits for a concurrent plain login of the browser, and then inserts nothing.
         let sql = "INSERT INTO sessions (id, browser_id, login_time, expiry_time)
             VALUES ($1, $2, 0, $3) ON CONFLICT DO NOTHING";
-        let id = build_session_id(time, &create_secret());
-        let parameters = params![id, &browser_id, time + TOMBSTONE_LIFETIME_MS];
+        let parameters = params![create_session_id(), &browser_id, time + TOMBSTONE_LIFETIME_MS];
         if transaction.execute(sql, parameters).await? == 1 {
             let logouts = Store::new(transaction, "logout");
             return logouts.set(&browser_id, &time, TOMBSTONE_LIFETIME_MS, None).await;
         }
     }
+}
+
+/// For a row that no challenge identifies.
+pub fn create_session_id() -> String {
+    build_session_id(get_time_ms(), &create_secret())
 }
 
 /// An id starts with its time, so that insertions touch few pages of the index.

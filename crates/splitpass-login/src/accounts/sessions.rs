@@ -17,6 +17,7 @@ use super::account::{Account, CodeSerials};
 use super::store::AccountStore;
 use crate::database::{BatchQuery, DatabaseError, Row, Transaction, params};
 use crate::error::ApiError;
+use crate::factors::{FactorKind, Level};
 use crate::http::Browser;
 use crate::secrets::{encode_base64url, hash_secret};
 use crate::service::Service;
@@ -24,7 +25,8 @@ use crate::time::get_time_ms;
 
 /// What [`Session::from_row`] reads from `sessions JOIN accounts`.
 pub const SESSION_COLUMNS: &str = "sessions.id AS session_id, sessions.account_id, accounts.email,
-    accounts.is_email_verified, accounts.session_epoch, sessions.login_time, sessions.token";
+    accounts.is_email_verified, accounts.session_epoch, sessions.login_time, sessions.token,
+    sessions.factor";
 /// Holds for a session that has not ended, whether or not it has expired.
 pub const SESSION_CONDITION: &str =
     "sessions.epoch = accounts.session_epoch AND accounts.email IS NOT NULL";
@@ -60,6 +62,8 @@ pub struct Session {
     pub session_epoch: i64,
     pub login_time: i64,
     pub token: StoredToken,
+    /// What the user has shown beside the password.
+    pub factor: Option<FactorKind>,
 }
 
 /// The cluster's token, in its binary encoding or, from releases up to 0.4.1, as JSON.
@@ -96,7 +100,12 @@ impl Session {
             session_epoch: row.get("session_epoch")?,
             login_time: row.get("login_time")?,
             token: StoredToken(row.get("token")?),
+            factor: row.get::<Option<String>>("factor")?.and_then(|name| name.parse().ok()),
         })
+    }
+
+    pub fn get_level(&self) -> Level {
+        Level::from_factor(self.factor)
     }
 
     /// Returns whether the session belongs to `account`, whose sessions have not ended since.
@@ -234,7 +243,7 @@ pub(super) async fn end_sessions(
         release_sessions(transaction, &ids).await?;
         let sql = "UPDATE sessions SET login_time = 0, expiry_time = $2, epoch = NULL,
                 is_event_pending = 0, account_id = NULL, secret_hash = NULL, source = NULL,
-                token = NULL
+                token = NULL, factor = NULL
             WHERE id = ANY($1)";
         transaction.execute(sql, params![ids, get_time_ms() + TOMBSTONE_LIFETIME_MS]).await?;
     }

@@ -9,6 +9,7 @@ use super::events::{self, EventType};
 use super::sessions;
 use crate::database::{Database, DatabaseError, Store, Transaction, params};
 use crate::metrics::{LabeledCounter, Metrics};
+use crate::sealing::SealingKeys;
 use crate::secrets::{compute_mac, encode_base64url};
 use crate::time::get_time_ms;
 
@@ -24,6 +25,8 @@ pub struct AccountStore {
     pub database: Database,
     /// Notified when a message may have become due.
     pub outbox_signal: Notify,
+    /// From `lookupKey`, because a factor outlasts every one of the `cookieKeys`.
+    pub factor_keys: SealingKeys,
     lookup_key: String,
     event_counter: LabeledCounter,
 }
@@ -44,7 +47,8 @@ pub struct AccountTransaction<'a> {
 impl AccountStore {
     pub fn new(database: Database, lookup_key: String, metrics: &Metrics) -> Self {
         let event_counter = events::create_event_counter(metrics);
-        Self { database, outbox_signal: Notify::new(), lookup_key, event_counter }
+        let factor_keys = SealingKeys::new(std::slice::from_ref(&lookup_key));
+        Self { database, outbox_signal: Notify::new(), factor_keys, lookup_key, event_counter }
     }
 
     pub async fn begin(&self, source: impl ToString) -> Result<AccountTransaction<'_>> {
@@ -171,7 +175,7 @@ impl AccountTransaction<'_> {
                 generation = $5, is_suspended = $6, is_link_required = $7, is_reset_guarded = $8,
                 is_change_pending = $9, session_epoch = $10, link_epoch = $11, logout_time = $12,
                 code_serial = $13, requested_code_serial = $14, saved_code_serial = $15,
-                cleanup_time = coalesce($16, cleanup_time)
+                cleanup_time = coalesce($16, cleanup_time), has_factors = $17
             WHERE id = $1";
         let parameters = params![
             &account.id,
@@ -190,10 +194,11 @@ impl AccountTransaction<'_> {
             account.codes.requested,
             account.codes.saved,
             cleanup_time,
+            account.has_factors,
         ];
         self.execute(sql, parameters).await?;
         if ends_sessions {
-            sessions::end_account_sessions(self, &account.id, i64::MAX).await?;
+            sessions::end_account_sessions(self, &account.id, account.session_epoch - 1).await?;
         }
         if account.email != old_email {
             self.delete_links(&old_email).await?;
@@ -201,13 +206,14 @@ impl AccountTransaction<'_> {
         Ok(())
     }
 
-    /// Deletes a locked account with its sessions, links and events. The cleanup does the rest
+    /// Deletes a locked account with its sessions, links, factors and events. The cleanup does the rest
     /// after `cleanup_delay_ms`.
     pub async fn delete(&self, account: &Account, cleanup_delay_ms: i64) -> Result<()> {
         let sql = "UPDATE accounts SET email = NULL, cleanup_time = $2 WHERE id = $1";
         self.execute(sql, params![&account.id, get_time_ms() + cleanup_delay_ms]).await?;
         self.delete_links(&account.email).await?;
         Store::new(self, "password-login").delete(&account.id).await?;
+        crate::factors::delete_factors(self, &account.id).await?;
         self.delete_history(&account.id).await
     }
 

@@ -75,6 +75,12 @@ pub(super) struct ChangeTicket {
     ticket: Option<String>,
 }
 
+impl Owner {
+    pub fn is(&self, account: &Account) -> bool {
+        self.username.as_ref().is_none_or(|username| *username == account.username)
+    }
+}
+
 /// The page may never report the change, so the service must expect it.
 pub(super) async fn issue_change_ticket(
     State(service): ServiceState,
@@ -253,15 +259,16 @@ async fn begin_with_password<'a>(
     Ok((transaction, account))
 }
 
-async fn lock_owner(
+pub(super) async fn lock_owner(
     transaction: &AccountTransaction<'_>,
     session: Option<Session>,
-    Owner { username }: &Owner,
+    owner: &Owner,
 ) -> Result<Account, ApiError> {
     let session = session.ok_or(ErrorCode::LoginRequired)?;
-    let account = transaction.lock_by_id(&session.account_id).await?.filter(|account| {
-        session.is_of(account) && username.as_ref().is_none_or(|it| *it == account.username)
-    });
+    let account = transaction
+        .lock_by_id(&session.account_id)
+        .await?
+        .filter(|account| session.is_of(account) && owner.is(account));
     Ok(account.ok_or(ErrorCode::LoginRequired)?)
 }
 

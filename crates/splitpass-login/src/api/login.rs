@@ -22,6 +22,7 @@ use crate::accounts::{
 };
 use crate::database::params;
 use crate::error::{ApiError, ErrorCode};
+use crate::factors::{FactorPrompt, PendingLogin};
 use crate::http::Browser;
 use crate::log::log_error;
 use crate::mail::{Template, add_notice};
@@ -83,6 +84,12 @@ struct LoginReply {
     /// The redirect that finishes the authorization request.
     #[serde(skip_serializing_if = "Option::is_none")]
     location: Option<String>,
+}
+
+/// What a correct password gives.
+enum Admission {
+    Session(NewSession),
+    Pending(FactorPrompt),
 }
 
 pub(super) async fn look_up(
@@ -173,7 +180,13 @@ pub(super) async fn log_in(
         Some(new_session) => new_session,
         None => {
             let deletion_key = request.deletion_key.as_deref().and_then(DeletionKey::parse);
-            Box::pin(log_in_with_changes(&service, &browser, &login, token, deletion_key)).await?
+            let admission = log_in_with_changes(&service, &browser, &login, token, deletion_key);
+            match Box::pin(admission).await? {
+                Admission::Session(new_session) => new_session,
+                Admission::Pending(it) => {
+                    return Ok(Json(json!({ "factorPrompt": it })).into_response());
+                }
+            }
         }
     };
     new_session.report(store, &browser);
@@ -199,7 +212,7 @@ async fn log_in_with_changes(
     login: &VerifiedLogin,
     link_token: Option<&str>,
     deletion_key: Option<DeletionKey>,
-) -> Result<NewSession, ApiError> {
+) -> Result<Admission, ApiError> {
     logins::use_challenge(&service.database, login).await?;
     for _ in 0..MAX_ATTEMPT_COUNT {
         let lost_epoch = find_lost_password(service, login).await?;
@@ -211,9 +224,15 @@ async fn log_in_with_changes(
         let old_email = account.email.clone();
         let is_lost = lost_epoch.is_some();
         apply_login(&mut transaction, browser, &mut account, login, link_token, is_lost).await?;
-        let start =
-            logins::start_session(&transaction, &service.config, browser, (&account, login));
-        let Some(new_session) = start.await? else { continue };
+        let admitted = (&account, login);
+        let admission = if account.has_factors {
+            Admission::Pending(PendingLogin::start(&mut transaction, browser, admitted).await?)
+        } else {
+            let start =
+                logins::start_session(&transaction, &service.config, browser, admitted, None);
+            let Some(new_session) = start.await? else { continue };
+            Admission::Session(new_session)
+        };
         transaction.commit().await?;
 
         // The holder of the previous mailbox may have claimed a link.
@@ -225,7 +244,7 @@ async fn log_in_with_changes(
         if account.has_legacy_account {
             tokio::spawn(finish_migration(Arc::clone(service), account.id, deletion_key));
         }
-        return Ok(new_session);
+        return Ok(admission);
     }
     Err(ErrorCode::Unavailable.into())
 }

@@ -1,6 +1,7 @@
 //! The page's API, which `apps/login/src/protocol.ts` specifies, and the pages of an account.
 
 mod account;
+mod factors;
 mod links;
 mod login;
 mod pages;
@@ -17,6 +18,7 @@ use crate::service::Service;
 
 pub fn create_router() -> Router<Arc<Service>> {
     pages::create_router()
+        .merge(factors::create_router())
         .route(sessions::PAGE_PATH, get(sessions::show_sessions))
         .route("/api/account/end-session", post(sessions::end_session))
         .route("/api/lookup", post(login::look_up))

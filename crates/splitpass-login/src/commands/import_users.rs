@@ -13,6 +13,7 @@ use splitpass_rows::{AccessRules, User, UserReader, UserRow};
 
 use crate::accounts::{AccountStore, normalize_address, raise_decoy_fraction};
 use crate::database::{BatchQuery, Row, params};
+use crate::factors::{Factor, convert_factors, insert_imported_factors};
 use crate::time::get_time_ms;
 
 const BATCH_SIZE: usize = 2000;
@@ -52,6 +53,7 @@ struct Entry {
     lines: [u64; 2],
     user: User,
     username: String,
+    factors: Vec<Factor>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -70,9 +72,9 @@ pub async fn import_users(
 ) -> anyhow::Result<ExitCode> {
     let describe = || format!("cannot read {}", path.display());
     let unix_time = Duration::from_millis(get_time_ms() as u64);
-    let mut reader = File::open(path)
-        .and_then(|file| UserReader::new(file, AccessRules { ignored_columns, unix_time }))
-        .with_context(describe)?;
+    let rules = AccessRules { ignored_columns, unix_time, imports_factors: true };
+    let mut reader =
+        File::open(path).and_then(|file| UserReader::new(file, rules)).with_context(describe)?;
     let mut importer = Importer {
         store,
         path,
@@ -105,9 +107,9 @@ impl Importer<'_> {
             let mut entries = Vec::new();
             for UserRow { lines, id, user } in rows {
                 match user.map_err(|error| error.to_string()).and_then(|it| self.check_user(it)) {
-                    Ok(user) => {
+                    Ok((user, factors)) => {
                         let username = self.store.derive_username(&user.email, 0);
-                        entries.push(Entry { lines, user, username });
+                        entries.push(Entry { lines, user, username, factors });
                     }
                     Err(reason) => self.reject_row(lines, id.unwrap_or_default(), &reason),
                 }
@@ -119,7 +121,7 @@ impl Importer<'_> {
         Ok(())
     }
 
-    fn check_user(&self, user: User) -> Result<User, String> {
+    fn check_user(&self, user: User) -> Result<(User, Vec<Factor>), String> {
         let is_printable = user.id.bytes().all(|byte| matches!(byte, b' '..=b'~'));
         if !is_printable || !(1..=MAX_ID_LENGTH).contains(&user.id.len()) {
             return Err(format!("the id must have 1 to {MAX_ID_LENGTH} ASCII characters"));
@@ -129,7 +131,8 @@ impl Importer<'_> {
             );
         }
         let email = normalize_address(&user.email).ok_or("the column email holds no address")?;
-        Ok(User { email, ..user })
+        let factors = convert_factors(&user.factors)?;
+        Ok((User { email, ..user }, factors))
     }
 
     async fn add_entries(&mut self, entries: Vec<Entry>) -> anyhow::Result<()> {
@@ -142,7 +145,8 @@ impl Importer<'_> {
             }
         }
         let ids: Vec<_> = conflicts.iter().map(|entry| entry.user.id.clone()).collect();
-        let sql = "SELECT id, email, subject, is_suspended FROM accounts WHERE id = ANY($1)";
+        let sql =
+            "SELECT id, email, subject, is_suspended, has_factors FROM accounts WHERE id = ANY($1)";
         let rows = self.store.database.query(sql, params![ids]).await?.into_iter();
         let rows: HashMap<String, Row> =
             rows.map(|it| it.get(0).map(|id| (id, it))).try_collect()?;
@@ -196,6 +200,9 @@ impl Importer<'_> {
             let outcome = row.map_or(Outcome::Conflict, |_| Outcome::Added);
             outcomes.push(if is_deleted { Outcome::Deleted } else { outcome });
         }
+        let added = entries.iter().zip(&outcomes).filter(|(_, it)| **it == Outcome::Added);
+        let accounts = added.map(|(entry, _)| (entry.user.id.as_str(), entry.factors.as_slice()));
+        insert_imported_factors(self.store, &transaction, accounts.collect()).await?;
         if outcomes.contains(&Outcome::Added) {
             raise_decoy_fraction(&transaction).await?;
         }
@@ -220,6 +227,8 @@ fn find_contradiction(user: &User, row: &Row) -> anyhow::Result<Option<&'static 
     let Some(email) = row.get::<Option<String>>("email")? else { return Ok(None) };
     Ok(if user.is_suspended && !row.get::<bool>("is_suspended")? {
         Some("the user is disabled, but already has an active account: run suspend-account")
+    } else if !user.factors.is_empty() && !row.get::<bool>("has_factors")? {
+        Some("the user has a second factor, but already has an account without one")
     } else if email != user.email && row.get::<Option<String>>("subject")?.is_none() {
         Some("the id already has another address")
     } else {

@@ -1,6 +1,7 @@
 //! How strongly a user has authenticated, as `acr` and `amr` tell an application.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use serde::de::value::StrDeserializer;
 use serde::ser::SerializeMap as _;
 use serde::{Deserialize, Serialize, Serializer};
 
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize, Serializer};
     Clone,
     Copy,
     Debug,
+    Deserialize,
     PartialEq,
     Serialize,
     strum::EnumString,
@@ -58,6 +60,28 @@ pub struct Assurance {
     pub factor: Option<FactorKind>,
     /// It is below the level of `factor` if the request named only lower levels.
     pub acr: Level,
+}
+
+impl FactorKind {
+    pub fn get_level(self) -> Level {
+        match self {
+            Self::Passkey => Level::PhishingResistant,
+            Self::Totp | Self::BackupCodes => Level::MultiFactor,
+        }
+    }
+}
+
+impl Level {
+    pub const ALL: [Self; 3] = [Self::Password, Self::MultiFactor, Self::PhishingResistant];
+
+    /// Returns the level of a login with the password and `factor`.
+    pub fn from_factor(factor: Option<FactorKind>) -> Self {
+        factor.map_or(Self::Password, FactorKind::get_level)
+    }
+
+    pub fn parse(acr: &str) -> Option<Self> {
+        Deserialize::deserialize(StrDeserializer::<serde::de::value::Error>::new(acr)).ok()
+    }
 }
 
 impl Serialize for Assurance {

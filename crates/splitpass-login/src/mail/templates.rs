@@ -17,6 +17,10 @@ pub enum Template {
     PasswordChanged,
     AddressChanged,
     CodeRequested,
+    FactorAdded,
+    FactorRemoved,
+    BackupCodeUsed,
+    WrongCodes,
     Deleted,
 }
 
@@ -69,6 +73,25 @@ impl Template {
             Self::CodeRequested => (
                 "A new recovery code was requested",
                 "Once it is created, your earlier code stops working. If you did not ask for it, use \
+                 \"Forgot your password?\" on the login page now.",
+            ),
+            Self::FactorAdded => (
+                "A second factor was added",
+                "Your account has a new passkey, a new authenticator app or new backup codes. If \
+                 you did not add them, contact us now.",
+            ),
+            Self::FactorRemoved => (
+                "A second factor was removed",
+                "All other sessions have ended. If you did not ask for this, contact us now.",
+            ),
+            Self::BackupCodeUsed => (
+                "A backup code was used",
+                "If you did not log in with it, change your password, create new backup codes and \
+                 contact us now.",
+            ),
+            Self::WrongCodes => (
+                "Too many wrong codes were entered",
+                "Someone has entered your password, and then wrong codes. If that was not you, use \
                  \"Forgot your password?\" on the login page now.",
             ),
             Self::Deleted => {

@@ -28,6 +28,7 @@ use super::{consent, hints, responses::has_form};
 use crate::accounts::{Session, confirm_session, find_unconfirmed_session};
 use crate::database::Store;
 use crate::error::{ApiError, ErrorCode};
+use crate::factors::{Level, create_factors_page};
 use crate::http::{Browser, FailureCode, escape_html, find_cookie, format_cookie};
 use crate::pages::{Page, ReturnPath, encode_parameter, redirect_to};
 use crate::secrets::{create_secret, encode_base64url};
@@ -48,6 +49,7 @@ type PendingRequest = (String, AuthorizationRequest);
 /// What a request needs next.
 enum Step {
     LogIn,
+    StepUp(Session, Level),
     AskConsent(Session),
     Respond(Response),
 }
@@ -72,7 +74,9 @@ pub fn finish_authorization(
 ) -> Option<Redirect> {
     let (id, request) = unseal_request(service, text)?;
     let login = describe_login(session);
-    (request.accepts_login(login) && !request.needs_consent(login)).then_some(())?;
+    let has_level =
+        request.find_missing_level(login, &service.oidc.settings.load().clients).is_none();
+    (request.accepts_login(login) && has_level && !request.needs_consent(login)).then_some(())?;
     let code = issue_code(service, &request, session, login_nonce);
     match request.target.build_response(&service.config.origin, Ok(code)) {
         AuthorizationResponse::Redirect(location) => {
@@ -99,7 +103,9 @@ pub(super) async fn authorize(
     };
     match try_authorize(&service, &browser, &request, None).await {
         Step::Respond(response) => Ok(response),
-        Step::LogIn | Step::AskConsent(_) => start_login(&service, request).await,
+        // A reload of this URL would be a new request, which an earlier login might not satisfy.
+        Step::LogIn if request.accepts_any_login() => start_login(&service, request, true).await,
+        _ => start_login(&service, request, false).await,
     }
 }
 
@@ -110,12 +116,7 @@ pub(super) async fn resume_authorization(
     (browser, uri, headers): (Browser, Uri, HeaderMap),
 ) -> Result<Response, ApiError> {
     let return_path = ReturnPath::parse(uri.path_and_query().map_or("", |it| it.as_str()));
-    let text = match find_cookie(&headers, get_cookie_name(&service)) {
-        Some(key) if key.starts_with('.') => get_store(&service).get(&key).await?,
-        text => text,
-    };
-    let pending = text.as_deref().and_then(|text| unseal_request(&service, text));
-    let Some((_, request)) = pending.filter(|(sealed_id, _)| *sealed_id == id) else {
+    let Some((text, request)) = find_request(&service, &headers, &id).await? else {
         // It has expired, another tab has completed it, or it began in another browser. The account
         // page links to the client in the query, which a login must therefore keep.
         return Ok(match find_unconfirmed_session(&service, &browser).await? {
@@ -129,14 +130,46 @@ pub(super) async fn resume_authorization(
         Step::Respond(response) => {
             ([(SET_COOKIE, format_request_cookie(&service, &id, None))], response).into_response()
         }
+        Step::StepUp(session, level) => {
+            let step_up = Some((level, return_path));
+            create_factors_page(&service, (&browser, &session), step_up).await?.into_response()
+        }
         Step::AskConsent(session) => {
             consent::create_page(&service, session, (&id, &request), return_path).into_response()
         }
         Step::LogIn => {
-            let authorization_request = text.filter(|text| is_short(text));
+            let authorization_request = Some(text).filter(|text| is_short(text));
             Page::Login { return_path, authorization_request }.into_response()
         }
     })
+}
+
+/// Ends a request whose user will not step up. Only that browser has its ID and its cookie.
+pub(super) async fn decline_step_up(
+    State(service): State<Arc<Service>>,
+    Path(id): Path<String>,
+    headers: HeaderMap,
+) -> Result<Response, ApiError> {
+    let Some((_, request)) = find_request(&service, &headers, &id).await? else {
+        return Ok(redirect_to("/account"));
+    };
+    let error = UnmetAuthenticationRequirements.describe("the user has not shown a second factor");
+    let cookie = format_request_cookie(&service, &id, None);
+    Ok(([(SET_COOKIE, cookie)], respond(&service, &request.target, Err(error))).into_response())
+}
+
+/// Returns the request `id` of the browser's cookie, sealed and unsealed.
+async fn find_request(
+    service: &Service,
+    headers: &HeaderMap,
+    id: &str,
+) -> Result<Option<(String, AuthorizationRequest)>, ApiError> {
+    let text = match find_cookie(headers, get_cookie_name(service)) {
+        Some(key) if key.starts_with('.') => get_store(service).get(&key).await?,
+        text => text,
+    };
+    let pending = text.as_deref().and_then(|text| unseal_request(service, text));
+    Ok(text.zip(pending.filter(|(sealed_id, _)| sealed_id == id).map(|(_, request)| request)))
 }
 
 /// A browser omits `SameSite=Lax` cookies from another site's POST, but sends them with this GET.
@@ -187,6 +220,12 @@ async fn try_authorize(
                 .require(!request.is_silent, "the user must log in")
                 .map(|()| Step::LogIn);
         };
+        let clients = &service.oidc.get_settings().clients;
+        if let Some(level) = request.find_missing_level(describe_login(&session), clients) {
+            InteractionRequired
+                .require(!request.is_silent, "the user must show a second factor")?;
+            return Ok(Step::StepUp(session, level));
+        }
         if request.needs_consent(describe_login(&session)) {
             ConsentRequired.require(!request.is_silent, "the user must confirm the request")?;
             let Some(id) = id else { return Ok(Step::AskConsent(session)) };
@@ -215,9 +254,11 @@ async fn find_accepted_session(
     Ok(confirm_session(service, &session).await?.then_some(session))
 }
 
+/// Without `shows_form`, it redirects to the request's path.
 async fn start_login(
     service: &Service,
     request: AuthorizationRequest,
+    shows_form: bool,
 ) -> Result<Response, ApiError> {
     let id = encode_base64url(rand::random::<[u8; 16]>());
     let path = format!("/login/{id}?client={}", encode_parameter(&request.target.client_id));
@@ -229,8 +270,7 @@ async fn start_login(
         get_store(service).set(&key, &text, REQUEST_LIFETIME_MS, None).await?;
         format_request_cookie(service, &id, Some(&key))
     };
-    // A reload of this URL would be a new request, which an earlier login might not satisfy.
-    let response = match request.accepts_any_login() {
+    let response = match shows_form {
         true => {
             let return_path = ReturnPath::parse(&path);
             Page::Login { return_path, authorization_request: Some(text).filter(|it| is_short(it)) }
@@ -263,7 +303,12 @@ fn issue_code(
 }
 
 fn describe_login(session: &Session) -> Login<'_> {
-    Login { session_id: &session.id, subject: &session.account_id, time: session.login_time }
+    Login {
+        session_id: &session.id,
+        subject: &session.account_id,
+        time: session.login_time,
+        factor: session.factor,
+    }
 }
 
 fn respond(service: &Service, target: &ResponseTarget, result: Result<String>) -> Response {

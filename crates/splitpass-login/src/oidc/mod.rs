@@ -118,6 +118,7 @@ impl Settings {
             .with_context(|| format!("{} is invalid", config.secrets_file.display()))?;
         let apis = Arc::new(Apis::parse(&config.apis, &keys)?);
         let clients = Clients::parse(&config.clients, &keys, &apis)?;
+        let clients = clients.require_level(config.factors.minimum_acr);
         for client in clients.iter() {
             for member in client.list_unknown_members() {
                 tracing::warn!(client = client.id, member, "a client has an unknown member");
@@ -140,6 +141,7 @@ pub fn create_page_router() -> Router<Arc<Service>> {
     Router::new()
         .route(rules::AUTHORIZATION_PATH, get(authorize::authorize).post(authorize::redirect_form))
         .route("/login/{id}", get(authorize::resume_authorization))
+        .route("/login/{id}/decline", get(authorize::decline_step_up))
         .route("/api/consent", post(consent::record_answer))
         .route(rules::LOGOUT_PATH, get(logout::confirm_logout).post(authorize::redirect_form))
         .route("/oidc/logout/{*name}", any(async || redirect_to(rules::LOGOUT_PATH)))

@@ -1,4 +1,5 @@
 mod access;
+mod factors;
 mod list;
 
 use std::time::Duration;
@@ -15,7 +16,7 @@ const UNIX_TIME: Duration = Duration::from_secs(1_800_000_000);
 
 fn build_rules(ignored_columns: &[&str]) -> AccessRules {
     let ignored_columns = ignored_columns.iter().map(ToString::to_string).collect();
-    AccessRules { ignored_columns, unix_time: UNIX_TIME }
+    AccessRules { ignored_columns, unix_time: UNIX_TIME, imports_factors: false }
 }
 
 /// `#` in `text` stands for [`HASH`].

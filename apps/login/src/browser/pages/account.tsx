@@ -34,6 +34,7 @@ import {
   MailSentView,
 } from "./completion.js";
 import { ConfirmationView } from "./login.js";
+import { SecondFactorView } from "./second-factor.js";
 
 interface Props {
   account: AccountSummary;
@@ -89,6 +90,9 @@ function Overview({ account, application }: Props & { application?: Application 
         <li>
           <a href="/account/sessions">Your sessions and applications</a>
         </li>
+        <li>
+          <a href="/account/factors">Second factors</a>
+        </li>
         {Object.entries(ACTIONS).map(([action, { title }]) => (
           <li key={action}>
             <a href={`/account/${action}`}>{title}</a>
@@ -130,12 +134,22 @@ function PasswordForm({ account: { email, username } }: Props) {
   }
 
   async function submit(getValue: (name: string) => string) {
-    await changePassword(getValue("current-password"), getValue("new-password"));
-    return (
+    const result = await changePassword(getValue("current-password"), getValue("new-password"));
+    const view = (
       <View title="Your password was changed">
         <p>All of your other sessions have ended. Your recovery code stays the same.</p>
         <a href="/account">Back to your account</a>
       </View>
+    );
+    if (!("factorPrompt" in result)) return view;
+    return (
+      <SecondFactorView
+        prompt={result.factorPrompt}
+        returnPath="/account"
+        onSession={() => Promise.resolve(view)}
+      >
+        <p>Your password was changed.</p>
+      </SecondFactorView>
     );
   }
 

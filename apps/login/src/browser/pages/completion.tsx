@@ -3,18 +3,23 @@
 import type { VNode } from "preact";
 import { useEffect, useState } from "preact/hooks";
 
+import type { FactorPrompt } from "../../protocol-factors.js";
 import { type AccountSummary, isCodeSettled, type MailKind } from "../../protocol.js";
 import { explainInterruption, hasCode, post } from "../api.js";
 import { Form, View } from "../components.js";
 import { confirmRecoveryCode, type LoginResult, mayHaveSetPassword } from "../flows.js";
 import { keepCode, loadKeptCode, useSession } from "../tab.js";
+import { SecondFactorView } from "./second-factor.js";
 
-/** Continues to `returnPath`, but first makes sure that the user has a recovery code. */
+/** Continues to `returnPath`, but first gets any second factor, and has a recovery code saved. */
 export async function completeLogin(
   result: LoginResult,
   returnPath: string,
 ): Promise<VNode | string> {
   const { recoveryCode } = result;
+  if ("factorPrompt" in result) {
+    return <SecondFactorPage prompt={result.factorPrompt} {...{ recoveryCode, returnPath }} />;
+  }
   if (recoveryCode) {
     // The code is the account's current one, so no earlier request has created a newer one.
     const account = { ...result.account, codeSerial: result.account.latestCodeSerial };
@@ -24,6 +29,22 @@ export async function completeLogin(
   if (isCodeSettled(result.account)) return result.location ?? returnPath;
   if (returnPath === "/account/recovery-code") return returnPath;
   return <MissingCodeView account={result.account} returnPath={returnPath} />;
+}
+
+/** It shows a new `recoveryCode` at once, because the user may have no factor at hand. */
+export function SecondFactorPage(props: {
+  prompt: FactorPrompt;
+  returnPath: string;
+  recoveryCode?: string;
+}) {
+  const { recoveryCode, returnPath } = props;
+  const onSession = (account: AccountSummary) =>
+    completeLogin({ account, recoveryCode }, returnPath);
+  return (
+    <SecondFactorView onSession={onSession} {...props}>
+      {recoveryCode && <NewCodeNotice code={recoveryCode} />}
+    </SecondFactorView>
+  );
 }
 
 /** Returns why the user may lack the current recovery code, unless `isCodeSettled(account)`. */
@@ -80,8 +101,8 @@ function ConfirmCodeForm(props: CodeProps & { button: string; code?: string }) {
   return <Form button={button} onSubmit={submit} />;
 }
 
-export function CodeText({ code, email }: { code: string; email: string }) {
-  const fileText = `Recovery code of ${email} at ${location.host}\n\n${code}\n`;
+export function CodeText({ code, email }: { code: string; email?: string }) {
+  const fileText = `Recovery code${email ? ` of ${email}` : ""} at ${location.host}\n\n${code}\n`;
   return (
     <>
       <code translate={false}>{code}</code>
@@ -94,7 +115,7 @@ export function CodeText({ code, email }: { code: string; email: string }) {
 
 export interface NewCode {
   code: string;
-  email: string;
+  email?: string;
   /** Whether a later write has an unknown outcome. */
   mayBeReplaced?: boolean;
 }

@@ -205,7 +205,7 @@ export function ConfirmationView(props: Props & { email: string; children?: Comp
 }
 
 function continueLogin(result: LoginResult | Migration, email: string, returnPath: string) {
-  if ("account" in result) return completeLogin(result, returnPath);
+  if (!("ticket" in result)) return completeLogin(result, returnPath);
   const submit = async (password: string) => {
     checkNewPassword(password, email);
     return completeLogin(await migrate(result, password), returnPath);

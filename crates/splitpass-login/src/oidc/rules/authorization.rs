@@ -8,8 +8,10 @@ use super::apis::AccessList;
 use super::clients::{Client, Clients, GrantType};
 use super::error::OAuthCode::*;
 use super::error::{OAuthError, Result};
+use super::levels::RequestedLevels;
 use super::parameters::Parameters;
 use super::tokens::{AuthorizationCode, Grant, Scopes, is_code_verifier};
+use crate::factors::{FactorKind, Level};
 
 /// Long enough to receive and open a link.
 pub const REQUEST_LIFETIME_MS: i64 = 3_600_000;
@@ -28,6 +30,7 @@ pub struct AuthorizationRequest {
     key_thumbprint: Option<String>,
     /// From `prompt` and `max_age`.
     min_login_time: Option<i64>,
+    levels: RequestedLevels,
     /// From `id_token_hint`.
     pub required_subject: Option<String>,
     /// `prompt=none`.
@@ -76,6 +79,7 @@ pub struct Login<'a> {
     pub session_id: &'a str,
     pub subject: &'a str,
     pub time: i64,
+    pub factor: Option<FactorKind>,
 }
 
 impl ResponseTarget {
@@ -163,6 +167,7 @@ impl AuthorizationRequest {
             code_challenge: code_challenge.map(str::to_owned),
             key_thumbprint: parameters.find("dpop_jkt")?.map(str::to_owned),
             min_login_time: max_age.map(|age| now - age.min(u32::MAX.into()) as i64 * 1000),
+            levels: RequestedLevels::parse(parameters, client)?,
             required_subject: None,
             is_silent: prompts.contains(&"none"),
             expiry_time: now + REQUEST_LIFETIME_MS,
@@ -185,6 +190,12 @@ impl AuthorizationRequest {
     pub fn accepts_login(&self, login: Login) -> bool {
         self.min_login_time.is_none_or(|min_time| login.time >= min_time)
             && self.required_subject.as_ref().is_none_or(|subject| subject == login.subject)
+    }
+
+    /// Returns the level to which `login` must step up. A reload may have raised its client's minimum.
+    pub fn find_missing_level(&self, login: Login, clients: &Clients) -> Option<Level> {
+        let level = self.levels.get_minimum(clients.find(&self.target.client_id)?);
+        (Level::from_factor(login.factor) < level).then_some(level)
     }
 
     /// Returns whether the user must confirm the request. A login during the request has done so.
@@ -211,7 +222,7 @@ impl AuthorizationRequest {
                 scopes: self.scopes,
                 login_time: Some(login.time),
                 key_thumbprint: self.key_thumbprint.clone(),
-                assurance: Default::default(),
+                assurance: self.levels.describe_login(login.factor),
                 apis: self.apis.clone(),
                 offline: None,
             },

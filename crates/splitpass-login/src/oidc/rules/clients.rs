@@ -19,13 +19,13 @@ use super::jws::{Algorithm, PublicKey};
 use super::keys::SigningKeys;
 use super::tokens::Scopes;
 use crate::config::{convert_json, is_loopback};
+use crate::factors::Level;
 
 /// Standard members that only describe a client, or whose behavior every client gets.
-const DESCRIPTIVE_MEMBERS: [&str; 10] = [
+const DESCRIPTIVE_MEMBERS: [&str; 9] = [
     "backchannel_logout_session_required",
     "client_id_issued_at",
     "contacts",
-    "default_acr_values",
     "initiate_login_uri",
     "logo_uri",
     "policy_uri",
@@ -63,6 +63,11 @@ pub struct Client {
     #[serde(default)]
     pub post_logout_redirect_uris: Vec<String>,
     pub backchannel_logout_uri: Option<Url>,
+    #[serde(default)]
+    pub default_acr_values: Vec<Level>,
+    /// No request can lower it.
+    #[serde(default)]
+    pub minimum_acr: Level,
     pub default_max_age: Option<u32>,
     pub jwks: Option<KeySet>,
     pub jwks_uri: Option<Url>,
@@ -153,6 +158,12 @@ impl Clients {
             ensure!(is_new, "clients: two clients have the client_id {id}");
         }
         Ok(Self(clients))
+    }
+
+    /// Applies the provider's own minimum.
+    pub fn require_level(mut self, level: Level) -> Self {
+        self.0.values_mut().for_each(|client| client.minimum_acr = client.minimum_acr.max(level));
+        self
     }
 
     pub fn find(&self, id: &str) -> Option<&Client> {

@@ -10,6 +10,7 @@ use super::jws::Algorithm;
 use super::keys::SigningKeys;
 use super::tokens::Scopes;
 use super::*;
+use crate::factors::Level;
 
 /// Returns the provider's metadata. Add a member only together with a test that exercises it.
 pub fn build_metadata(issuer: &str, keys: &SigningKeys, apis: &Apis) -> Value {
@@ -28,7 +29,8 @@ pub fn build_metadata(issuer: &str, keys: &SigningKeys, apis: &Apis) -> Value {
         "end_session_endpoint": format!("{issuer}{LOGOUT_PATH}"),
         "jwks_uri": format!("{issuer}{JWKS_PATH}"),
         "scopes_supported": scopes,
-        "claims_supported": ["sub", "email", "email_verified", "sid", "auth_time", "iss"],
+        "claims_supported": ["sub", "email", "email_verified", "sid", "auth_time", "iss", "acr", "amr"],
+        "acr_values_supported": Level::ALL,
         "subject_types_supported": ["public"],
         "response_types_supported": ["code"],
         "response_modes_supported": ResponseMode::VARIANTS,

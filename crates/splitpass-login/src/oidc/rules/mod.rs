@@ -10,6 +10,7 @@ pub mod dpop;
 pub mod error;
 pub mod jws;
 pub mod keys;
+mod levels;
 pub mod logout;
 pub mod parameters;
 pub mod permissions;

@@ -25,7 +25,8 @@ const SECRET: &str = "a+b %20c";
 const VERIFIER: &str = "code_verifier=dBjftJeZ4CVP-mB92K27uhbUJU1p1r_wW1gFWFOEjXk";
 const CHALLENGE: &str =
     "code_challenge=E9Melhoa2OwvFrEMTJguCHaoeK1t8URWbuGJSstw-cM&code_challenge_method=S256";
-const LOGIN: Login = Login { session_id: "session", subject: "user", time: NOW - 5000 };
+const LOGIN: Login =
+    Login { session_id: "session", subject: "user", time: NOW - 5000, factor: None };
 
 static JWKS: LazyLock<Vec<Value>> = LazyLock::new(|| generate_signing_keys().unwrap());
 static KEYS: LazyLock<SigningKeys> = LazyLock::new(|| SigningKeys::parse(&JWKS).unwrap());

@@ -15,7 +15,7 @@ use super::error::Result;
 use super::jws::{Audience, Jwt};
 use super::parameters::Parameters;
 use super::permissions::TokenScope;
-use crate::factors::Assurance;
+use crate::factors::{Assurance, Level};
 use crate::secrets::{encode_base64url, hash_secret};
 
 pub const ACCESS_TOKEN_LIFETIME_SECONDS: i64 = 3600;
@@ -236,6 +236,8 @@ impl Grant {
     /// Fails unless `client` has this grant, and a reload has not taken its kind away.
     pub fn check_client(&self, client: &Client) -> Result<()> {
         InvalidGrant.require(self.client_id == client.id, "the grant is another client's")?;
+        let is_strong = Level::from_factor(self.assurance.factor) >= client.minimum_acr;
+        InvalidGrant.require(is_strong, "the login is below the client's minimum level")?;
         let is_allowed = self.offline.is_none() || client.get_offline_lifetime_ms().is_some();
         InvalidGrant.require(is_allowed, "the client no longer has offline access")
     }

@@ -1,0 +1,38 @@
+//! `acr_values` (OpenID Connect Core, section 3.1.2.1).
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use itertools::Itertools as _;
+
+use super::clients::Client;
+use super::error::OAuthCode::UnmetAuthenticationRequirements;
+use super::error::Result;
+use super::parameters::Parameters;
+use crate::factors::{Assurance, FactorKind, Level};
+
+/// The levels that a request accepts, in ascending order. Without any, it accepts all.
+#[derive(BorshDeserialize, BorshSerialize, Clone)]
+pub struct RequestedLevels(Vec<Level>);
+
+impl RequestedLevels {
+    /// An unknown value is a level that no session meets.
+    pub fn parse(parameters: &Parameters, client: &Client) -> Result<Self> {
+        let mut levels = client.default_acr_values.clone();
+        if let Some(text) = parameters.find("acr_values")? {
+            levels = text.split_ascii_whitespace().filter_map(Level::parse).collect();
+            let description = "acr_values has none of acr_values_supported";
+            UnmetAuthenticationRequirements.require(!levels.is_empty(), description)?;
+        }
+        Ok(Self(levels.into_iter().sorted().dedup().collect()))
+    }
+
+    /// Returns the lowest level that satisfies both the request and `client`.
+    pub fn get_minimum(&self, client: &Client) -> Level {
+        self.0.first().copied().unwrap_or_default().max(client.minimum_acr)
+    }
+
+    /// `acr` is the highest requested level that is met, because clients compare it for equality.
+    pub fn describe_login(&self, factor: Option<FactorKind>) -> Assurance {
+        let level = Level::from_factor(factor);
+        Assurance { factor, acr: self.0.iter().copied().rfind(|it| *it <= level).unwrap_or(level) }
+    }
+}
