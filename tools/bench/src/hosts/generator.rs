@@ -8,6 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use splitpass_history::{History, Outcome};
+use splitpass_protocol::OperatorIndex;
 use splitpass_setup::files::read_cluster;
 
 use super::balancer::{self, BalancerProcess};
@@ -75,14 +76,20 @@ fn load_cluster(
 ) -> Result<Report> {
     let HostRecord { run, host, .. } = participant.record.clone();
     let cluster = read_cluster(&participant.cluster_directory.get_cluster_path())?;
-    participant.measure_round_trips();
     let mut workload = run.workload.clone();
     if let relays @ [_, ..] = &run.list_relays(&host)[..] {
         let urls = relays.iter().copied().map(build_relay_url).collect();
         workload.backup_relays = std::mem::replace(&mut workload.relays, urls);
         workload.backup_relays.retain(|url| !workload.relays.contains(url));
     }
-    let generator = Generator::prepare(Arc::new(cluster), workload, shard, arguments.threads)?;
+    let has_all_nodes = OperatorIndex::ALL.into_iter().all(|operator| {
+        cluster.get_operator(operator).iter_nodes().count()
+            == run.iter_hosts(Role::Node(operator)).count()
+    });
+    let key_directory = has_all_nodes.then_some(&participant.cluster_directory);
+    let generator =
+        Generator::prepare(Arc::new(cluster), workload, shard, arguments.threads, key_directory)?;
+    participant.measure_round_trips();
     let start_time = Duration::from_millis(participant.wait_for_start_signal()?);
     let (mut report, mut history) = generator.run(SystemTime::UNIX_EPOCH + start_time)?;
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use itertools::Itertools as _;
 use rand::seq::IndexedRandom;
 use splitpass_client_core::{
@@ -29,6 +29,7 @@ use super::relays::RelayBalancer;
 use super::sessions::SessionChecker;
 use super::workload::{Connections, Transport, Workload};
 use crate::AccountSet;
+use crate::preload::Backoff;
 
 const AUDIENCE: &str = "splitpass-bench";
 const CLUSTER_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -147,8 +148,8 @@ impl Driver {
             SessionChecker::new(Client::new(Arc::clone(cluster), platform, config))
         });
         // Its platform has no balancer, so it needs the URL of one relay.
-        let setup_config =
-            ClientConfig { relay: workload.relays.first().cloned(), ..factory.config.clone() };
+        let relay = workload.relays.choose(&mut rand::rng()).cloned();
+        let setup_config = ClientConfig { relay, ..factory.config.clone() };
         let setup_client = Client::new(Arc::clone(cluster), Arc::clone(&sources[0]), setup_config);
         Self {
             clients: sources.iter().map(create_clients).collect(),
@@ -184,14 +185,16 @@ impl Driver {
     /// Logs `user` in before the run, so that its device has the state of a returning one.
     pub(super) async fn log_in_first(&self, mut user: User) -> Result<User> {
         let clock = Clock { start: Instant::now(), start_us: 0 };
-        let Completion { operation, detail } =
-            self.log_in_with(&self.setup_client, clock, &mut user, 0).await;
-        ensure!(
-            matches!(operation.outcome, Outcome::Ok { .. }),
-            "the first login of the returning device of {} failed: {detail}",
-            user.get_username()
-        );
-        Ok(user)
+        let mut backoff = Backoff::new();
+        loop {
+            let Completion { operation, detail } =
+                self.log_in_with(&self.setup_client, clock, &mut user, 0).await;
+            match operation.outcome {
+                Outcome::Ok { .. } => return Ok(user),
+                Outcome::Unavailable if backoff.wait_for_retry().await => {}
+                _ => bail!("the login of {} before the run failed: {detail}", user.get_username()),
+            }
+        }
     }
 
     pub(super) async fn log_in(

@@ -103,6 +103,9 @@ pub struct WorkloadArguments {
     /// Hold each handshake open for this long, as a real Argon2id run does [default: 0]
     #[arg(long, value_name = "MILLISECONDS")]
     hold_ms: Option<u32>,
+    /// Let an idle thread collect events for this long, which saves CPU and adds latency [default: 0]
+    #[arg(long, value_name = "MICROSECONDS")]
+    poll_interval_us: Option<u16>,
     /// The client's timeout for one operation [default: 10000]
     #[arg(long, value_name = "MILLISECONDS")]
     timeout_ms: Option<u32>,
@@ -112,7 +115,8 @@ pub struct WorkloadArguments {
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let workload = arguments.workload.build_workload()?;
     let cluster = arguments.cluster.load()?;
-    let generator = Generator::prepare(cluster, workload, arguments.shard, arguments.threads)?;
+    let generator =
+        Generator::prepare(cluster, workload, arguments.shard, arguments.threads, None)?;
     let output_file = arguments.output.as_deref().map(create_file).transpose()?;
     let history_file = arguments.history.as_deref().map(create_file).transpose()?;
 
@@ -161,6 +165,7 @@ impl WorkloadArguments {
             connections: self.connections.unwrap_or(workload.connections),
             timeout_ms: self.timeout_ms.unwrap_or(workload.timeout_ms),
             hold_ms: self.hold_ms.unwrap_or(workload.hold_ms),
+            poll_interval_us: self.poll_interval_us.unwrap_or(workload.poll_interval_us),
             steps: steps
                 .map(|(&login_rate, &duration_s, &stuffing_rate)| Step {
                     duration_s,

@@ -122,7 +122,11 @@ impl Carriers for DelayedCarriers {
         if self.paths.draw_loss() {
             return;
         }
-        let delay = sleep(self.paths.draw_round_trip(address));
+        let round_trip = self.paths.draw_round_trip(address);
+        if round_trip.is_zero() {
+            return self.inner.send_datagram(address, datagram);
+        }
+        let delay = sleep(round_trip);
         let (inner, address, datagram) =
             (Arc::clone(&self.inner), address.to_owned(), datagram.to_vec());
         tokio::spawn(async move {

@@ -38,8 +38,10 @@ pub(super) struct Operations {
     /// The returning devices that are not logging in, the least recently used first.
     pub(super) returning_users: Mutex<VecDeque<User>>,
     pub(super) try_revoked_passwords: bool,
-    /// One for each operation in progress.
+    /// One for each operation in progress, except session checks.
     pub(super) permits: Semaphore,
+    /// Checks need no connection, and an application does not wait for its users' browsers.
+    pub(super) check_permits: Semaphore,
 }
 
 /// What the tasks of a run share.
@@ -63,11 +65,10 @@ impl Run {
         // The runtime starts a task from another thread ahead of its backlog. Without this, the lag
         // would not show the backlog in which replies wait.
         tokio::task::yield_now().await;
-        let permit = tokio::time::timeout_at(
-            (due + MAX_QUEUEING_DELAY).into(),
-            self.operations.permits.acquire(),
-        )
-        .await;
+        let Operations { permits, check_permits, .. } = &self.operations;
+        let permits = if kind == Kind::SessionCheck { check_permits } else { permits };
+        let permit =
+            tokio::time::timeout_at((due + MAX_QUEUEING_DELAY).into(), permits.acquire()).await;
         let timing = Timing { due, start: Instant::now() };
         let Operations { driver, selector, pool, unknown_accounts, .. } = &self.operations;
         if permit.is_err() {
@@ -79,6 +80,7 @@ impl Run {
             let user = self.create_keyless_user(index);
             if has_device_key(index) { user.with_device_key() } else { user }
         };
+        // Each kind's future is boxed, because a task is copied several times and has the largest's size.
         let changed_user = (kind == Kind::Login).then(|| pool.lock().take_for_login()).flatten();
         let is_from_pool = changed_user.is_some();
         let mut user = match kind {
@@ -106,13 +108,16 @@ impl Run {
             _ => (user.password, Stretching::Held),
         };
         let completion = match kind {
-            Kind::Guess => driver.guess_password(self.clock, &user).await,
+            Kind::Guess => Box::pin(driver.guess_password(self.clock, &user)).await,
             Kind::Stuffing => {
-                let result =
-                    if driver.send_stuffing(&user).await { "evaluated" } else { "refused" };
+                let result = if Box::pin(driver.send_stuffing(&user)).await {
+                    "evaluated"
+                } else {
+                    "refused"
+                };
                 return self.record_sample(kind, timing, Some(due.elapsed()), result);
             }
-            _ => driver.log_in(self.clock, &mut user, password, stretching).await,
+            _ => Box::pin(driver.log_in(self.clock, &mut user, password, stretching)).await,
         };
         self.record_completion(kind, timing, &user, completion);
         if is_from_pool {

@@ -37,6 +37,9 @@ pub struct Workload {
     pub timeout_ms: u32,
     /// A delay between the two rounds of each handshake, as for an Argon2id run.
     pub hold_ms: u32,
+    /// How long a generator's idle thread collects events. It saves wake-ups, and adds to every latency,
+    /// so it is 0 by default. Set it for round trips of over 10 ms. See `journal/generator-wake-ups.md`.
+    pub poll_interval_us: u16,
     /// The login rate over time.
     pub steps: Vec<Step>,
     /// Password changes per second.
@@ -181,6 +184,7 @@ impl Default for Workload {
             network: Network::default(),
             timeout_ms: 10_000,
             hold_ms: 0,
+            poll_interval_us: 0,
             steps: Vec::new(),
             change_rate: 0.0,
             change_period_s: 20,

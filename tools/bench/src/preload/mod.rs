@@ -9,12 +9,13 @@ use std::time::Instant;
 use anyhow::Result;
 use splitpass_client_core::{Client, ClientConfig};
 
+pub(crate) use self::bulk::offer_new_accounts;
 use self::progress::Progress;
-pub(crate) use self::register::register_accounts;
+pub(crate) use self::register::{Backoff, register_accounts};
 use crate::load::{Connections, create_platform};
 use crate::{AccountSet, ClusterFile, Shard};
 
-/// Registrations in progress at a time.
+/// The most registrations in progress at a time.
 const CONCURRENCY: usize = 256;
 
 /// The arguments of `preload`.
@@ -48,7 +49,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let progress = tokio::runtime::Runtime::new()?.block_on(async {
         if arguments.bulk {
             let directory = &arguments.cluster.get_directory();
-            return bulk::offer_accounts(cluster, directory, accounts, account_count, shard).await;
+            return bulk::offer_shard(cluster, directory, accounts, account_count, shard).await;
         }
         let platform = create_platform(Connections::Reused, 2 * CONCURRENCY);
         let client = Client::new(cluster, platform, ClientConfig::default()).with_storage(None);
