@@ -85,6 +85,9 @@ fn runs_share_one_preload_while_hosts_are_added_and_faults_hit_one_range() {
     let table = plan.measure("first", "--change-rate 2 --preload --duration 2");
     assert_eq!(find_row(&table, "0-2")[3], "all");
     assert!(table.contains("| A generator's part of the preload, s |"), "{table}");
+    assert!(table.contains("| A node: Own processes |"), "{table}");
+    let other_operations = table.split_once("## Other operations").unwrap().1;
+    assert!(find_row(other_operations, "0-2")[2].starts_with("all; "), "{table}");
     assert!(!table.contains("without a record"), "{table}");
     assert!(find_row(&table, "One sync: mean, ms")[1].parse::<f64>().is_ok(), "{table}");
     if cfg!(target_os = "linux") {

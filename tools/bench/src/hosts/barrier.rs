@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use itertools::Itertools as _;
 use parking_lot::Mutex;
+use rustix::net::sockopt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +25,10 @@ use super::get_unix_time_ms;
 
 const MAX_LINE_BYTES: u64 = 1 << 16;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// After this much silence a connection is probed, and again at this interval.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+/// The unanswered probes after which the other host counts as lost.
+const KEEPALIVE_COUNT: u32 = 8;
 const CONNECT_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A part of a run, at whose end every host waits for all others.
@@ -69,8 +74,8 @@ struct Coordinator {
     /// The hosts that have not failed.
     hosts: BTreeSet<String>,
     run_digest: String,
-    arrivals: Receiver<(Arrival, TcpStream)>,
-    connections: BTreeMap<String, TcpStream>,
+    arrivals: Receiver<(Arrival, Arc<TcpStream>)>,
+    connections: BTreeMap<String, Arc<TcpStream>>,
 }
 
 /// Coordinates `hosts` on a new thread, which ends after the last phase or a failure.
@@ -87,8 +92,9 @@ pub(super) fn spawn_coordinator(
         for stream in listener.incoming().flatten() {
             let (sender, greeting) = (sender.clone(), greeting.lock().clone());
             std::thread::spawn(move || {
+                enable_keepalive(&stream)?;
                 write_line(&stream, &greeting)?;
-                forward_arrivals(&stream, &sender)
+                forward_arrivals(&Arc::new(stream), &sender)
             });
         }
     });
@@ -111,13 +117,16 @@ pub(super) fn spawn_coordinator(
 }
 
 /// Passes on a connection's lines, and its end as a failure of its host.
-fn forward_arrivals(stream: &TcpStream, sender: &Sender<(Arrival, TcpStream)>) -> Result<()> {
-    let mut reader = BufReader::new(stream);
+fn forward_arrivals(
+    stream: &Arc<TcpStream>,
+    sender: &Sender<(Arrival, Arc<TcpStream>)>,
+) -> Result<()> {
+    let mut reader = BufReader::new(&**stream);
     let mut arrival: Arrival = read_line(&mut reader)?;
     loop {
         let (host, run_digest) = (arrival.host.clone(), arrival.run_digest.clone());
         let has_failed = arrival.error.is_some();
-        sender.send((arrival, stream.try_clone()?))?;
+        sender.send((arrival, Arc::clone(stream)))?;
         if has_failed {
             return Ok(());
         }
@@ -171,6 +180,7 @@ impl Barrier {
         let read_greeting = || {
             let stream = TcpStream::connect_timeout(&address, CONNECT_TIMEOUT)?;
             stream.set_read_timeout(Some(CONNECT_TIMEOUT))?;
+            enable_keepalive(&stream)?;
             let mut reader = BufReader::new(stream);
             anyhow::Ok((read_line::<Option<String>>(&mut reader)?, reader))
         };
@@ -211,6 +221,14 @@ impl Barrier {
         let (host, run_digest) = (self.host.clone(), self.run_digest.clone());
         write_line(self.reader.get_ref(), &Arrival { host, run_digest, error })
     }
+}
+
+/// A lost machine closes no connection, and would otherwise cost the whole timeout of its phase.
+fn enable_keepalive(stream: &TcpStream) -> std::io::Result<()> {
+    sockopt::set_socket_keepalive(stream, true)?;
+    sockopt::set_tcp_keepidle(stream, KEEPALIVE_INTERVAL)?;
+    sockopt::set_tcp_keepintvl(stream, KEEPALIVE_INTERVAL)?;
+    Ok(sockopt::set_tcp_keepcnt(stream, KEEPALIVE_COUNT)?)
 }
 
 fn write_line(mut stream: &TcpStream, message: &impl Serialize) -> Result<()> {
@@ -282,6 +300,23 @@ mod tests {
             spawn_coordinator(listener, ["a".to_owned()].into(), run(), timeouts.clone());
             host.join().unwrap().unwrap();
         });
+    }
+
+    #[test]
+    fn all_of_400_hosts_pass_the_barrier() {
+        rlimit::increase_nofile_limit(1024).unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (address, run) = (listener.local_addr().unwrap(), || ("run", "digest".to_owned()));
+        let timeouts = Timeouts::from([(Phase::Join, LONG_TIMEOUT)]);
+        let hosts: BTreeSet<_> = (0..400).map(|index| format!("host-{index}")).collect();
+        spawn_coordinator(listener, hosts.clone(), run(), timeouts.clone());
+        let times = std::thread::scope(|scope| {
+            let join =
+                |host| Barrier::connect(address, host, run(), timeouts.clone())?.wait(Phase::Join);
+            let threads = hosts.iter().map(|host| scope.spawn(move || join(host))).collect_vec();
+            threads.into_iter().map(|thread| thread.join().unwrap().unwrap()).collect_vec()
+        });
+        assert!(times.iter().all_equal());
     }
 
     #[test]

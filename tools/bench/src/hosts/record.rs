@@ -13,7 +13,9 @@ use super::{Fault, Host, Phase, Role, TimeSeries};
 use crate::load::Workload;
 use crate::report::{Report, load_json, save_json};
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
+/// The samples of this time before the workload are all kept.
+const LEAD_TIME_MS: u64 = 2000;
 
 /// What all hosts of a run must agree on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,6 +44,8 @@ pub struct HostRecord {
     pub start_time_ms: Option<u64>,
     /// How long this host worked in each phase before it waited for the others.
     pub phase_durations_s: BTreeMap<Phase, f64>,
+    /// The Unix time at which all hosts had ended each phase.
+    pub phase_end_times_ms: BTreeMap<Phase, u64>,
     /// The shortest time that a TCP handshake with a host of each role took, before the workload.
     pub round_trips_ms: Vec<(Role, f64)>,
     /// The kernel's counters, by the names that `recorder.rs` gives them.
@@ -94,6 +98,7 @@ impl HostRecord {
             host,
             start_time_ms: None,
             phase_durations_s: BTreeMap::new(),
+            phase_end_times_ms: BTreeMap::new(),
             round_trips_ms: Vec::new(),
             machine: TimeSeries::default(),
             metrics: TimeSeries::default(),
@@ -113,6 +118,13 @@ impl HostRecord {
             Ok(record)
         };
         parse_file().with_context(|| format!("cannot read the record {}", path.display()))
+    }
+
+    /// Drops most samples from before the workload, since a preload can take far longer than that.
+    pub(super) fn thin_early_samples(&mut self) {
+        let end_ms = self.start_time_ms.map_or(u64::MAX, |time_ms| time_ms - LEAD_TIME_MS);
+        self.machine.thin_samples(end_ms);
+        self.metrics.thin_samples(end_ms);
     }
 
     pub(super) fn save(&self, path: &Path) -> Result<()> {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use itertools::Itertools as _;
 use parking_lot::Mutex;
 use splitpass_protocol::OperatorIndex;
 use splitpass_setup::development::DevelopmentDirectory;
@@ -26,11 +27,16 @@ use crate::load::{Transport, WorkloadArguments};
 
 /// From the end of the preparation to the workload. It lets the signal reach every host.
 const START_DELAY_MS: u64 = 2000;
-/// For a node's start, a generator's preparation, and the operations that outlast the workload.
+const START_DELAY_MS_PER_HOST: u64 = 10;
+/// For the operations that outlast the workload, and the history checker.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
+/// The barrier has a connection to each host.
+const DESCRIPTOR_COUNT: u64 = 8192;
+/// For a node's start, a generator's preparation, and its checks of a login service's tokens.
 pub(super) const PHASE_TIMEOUT: Duration = Duration::from_secs(300);
 const PRELOAD_TIMEOUT: Duration = Duration::from_secs(86_400);
-/// The TCP handshakes with the hosts of each role, of which the fastest gives the round trip.
-const PROBE_COUNT: usize = 5;
+/// The TCP handshakes with each host. The fastest with any host of a role gives the round trip.
+const PROBE_COUNT: usize = 3;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The arguments of `run`. All hosts need the same ones, except for the paths and `--host`.
@@ -116,13 +122,18 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
         .with_context(|| format!("cannot create {}", arguments.output.display()))?;
     let output_prefix = format!("{}.{name}", run.name);
 
+    rlimit::increase_nofile_limit(DESCRIPTOR_COUNT)?;
+    let drain_timeout = match arguments.login.login_service {
+        Some(_) => PHASE_TIMEOUT,
+        None => DRAIN_TIMEOUT + 2 * Duration::from_millis(run.workload.timeout_ms.into()),
+    };
     let timeouts = Timeouts::from([
         (Phase::Join, Duration::from_secs(arguments.join_timeout.into())),
         (Phase::Start, 2 * PHASE_TIMEOUT),
         (Phase::CopyUsers, PRELOAD_TIMEOUT),
         (Phase::Preload, PRELOAD_TIMEOUT),
         (Phase::Prepare, PHASE_TIMEOUT),
-        (Phase::Load, run.workload.compute_duration() + PHASE_TIMEOUT),
+        (Phase::Load, run.workload.compute_duration() + drain_timeout),
     ]);
     let digest = run.compute_digest()?;
     let address = SocketAddr::new(run.hosts[0].address.ip(), plan.barrier_port);
@@ -164,6 +175,7 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
         record.error = Some(format!("{error:#}"));
     }
     record.machine = recorder.finish();
+    record.thin_early_samples();
     record.save(&arguments.output.join(format!("{output_prefix}.json.gz")))?;
     if let Some(thread) = coordinator {
         thread.join().expect("the coordinator does not panic");
@@ -231,32 +243,43 @@ impl Participant {
     pub(super) fn end_phase(&mut self, phase: Phase) -> Result<u64> {
         self.record.phase_durations_s.insert(phase, self.phase_start.elapsed().as_secs_f64());
         let time_ms = self.barrier.wait(phase)?;
+        self.record.phase_end_times_ms.insert(phase, time_ms);
         self.phase_start = Instant::now();
         Ok(time_ms)
     }
 
     /// Ends [`Phase::Prepare`], and returns the Unix time in milliseconds at which the workload begins.
     pub(super) fn wait_for_start_signal(&mut self) -> Result<u64> {
-        let time_ms = (self.end_phase(Phase::Prepare)? + START_DELAY_MS).next_multiple_of(1000);
+        let delay_ms =
+            START_DELAY_MS + START_DELAY_MS_PER_HOST * self.record.run.hosts.len() as u64;
+        let time_ms = (self.end_phase(Phase::Prepare)? + delay_ms).next_multiple_of(1000);
         Ok(*self.record.start_time_ms.insert(time_ms))
     }
 
     /// Records the round trips to the operators, and a generator's to its relays or login instances.
+    ///
+    /// It probes every such host, because the first packet to one may wait for ARP or for a tunnel.
     pub(super) fn measure_round_trips(&mut self) {
         let HostRecord { run, host, round_trips_ms, .. } = &mut self.record;
         let nodes =
             OperatorIndex::ALL.map(|operator| run.iter_hosts(Role::Node(operator)).collect());
         let relays = (host.role == Role::Generator).then(|| run.list_relays(host));
         let instances = relays.as_ref().map(|_| run.iter_hosts(Role::Login).collect());
-        for hosts in nodes.into_iter().chain(relays).chain(instances) {
-            let probe_host = |host: &&Host| {
+        let probe_host = |host: &Host| {
+            let time_handshake = |_| {
                 let start = Instant::now();
                 TcpStream::connect_timeout(&host.address, PROBE_TIMEOUT).ok()?;
                 Some((host.role, start.elapsed()))
             };
-            let fastest = hosts.iter().cycle().take(PROBE_COUNT).filter_map(probe_host).min();
-            round_trips_ms.extend(fastest.map(|(role, time)| (role, time.as_secs_f64() * 1e3)));
-        }
+            (0..PROBE_COUNT).filter_map(time_handshake).min()
+        };
+        let hosts = nodes.into_iter().chain(relays).chain(instances).flatten();
+        let times = std::thread::scope(|scope| {
+            let threads = hosts.map(|host| scope.spawn(move || probe_host(host))).collect_vec();
+            threads.into_iter().filter_map(|it| it.join().expect("a probe does not panic")).sorted()
+        });
+        let fastest = times.dedup_by(|left, right| left.0 == right.0);
+        round_trips_ms.extend(fastest.map(|(role, time)| (role, time.as_secs_f64() * 1e3)));
     }
 
     /// Locks the state directory, and copies the plan's keys and configuration into it.

@@ -18,7 +18,7 @@ use super::run::{Arguments, PHASE_TIMEOUT, Participant, select_listen_address};
 use super::{FaultKind, Phase, Role, sleep_until};
 
 /// A longer log is cut at its beginning.
-const MAX_LOG_BYTES: usize = 32 << 10;
+const MAX_LOG_BYTES: usize = 16 << 10;
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The child process, and the recorder of its metrics.

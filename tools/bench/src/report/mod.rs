@@ -27,7 +27,7 @@ pub use self::traffic::{Packets, Traffic, TrafficPerOperation};
 use crate::Shard;
 use crate::load::Workload;
 
-const FORMAT_VERSION: u32 = 4;
+const FORMAT_VERSION: u32 = 5;
 const MAX_JSON_BYTES: u64 = 1 << 30;
 /// The most messages that a report keeps of each sort.
 const MAX_EXAMPLE_COUNT: usize = 20;
@@ -180,8 +180,8 @@ impl Report {
     /// Adds one operation.
     pub fn record_sample(&mut self, sample: Sample) {
         let second = sample.scheduled_time.as_secs() as usize;
-        if sample.lag.is_some() {
-            get_or_extend(&mut self.scheduling_lag, second).record(sample.lag);
+        if let Some(lag) = sample.lag {
+            get_or_extend(&mut self.scheduling_lag, second).record_coarsely(lag);
         }
         if let Some(range) = sample.range {
             get_or_extend(self.logins_by_range.entry(range).or_default(), second)
@@ -282,7 +282,7 @@ pub(crate) fn load_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
 
 /// Writes `value` as gzip-compressed JSON.
 pub(crate) fn save_json(value: &impl Serialize, file: File) -> Result<()> {
-    let mut encoder = GzEncoder::new(file, Compression::default());
+    let mut encoder = GzEncoder::new(file, Compression::best());
     encoder.write_all(&serde_json::to_vec(value)?)?;
     Ok(encoder.try_finish()?)
 }

@@ -14,6 +14,7 @@ const QUANTILE_COLUMNS: &str = "Half | 90% | Last | The last host";
 const MIN_THREAD_CORES: f64 = 0.005;
 
 /// One host in the chosen period.
+#[derive(Clone)]
 struct HostView<'a> {
     record: &'a HostRecord,
     seconds: Range<usize>,
@@ -147,6 +148,9 @@ pub(super) fn format_tables(
     let title = format!("Phases, from {} to {} s", seconds.start, seconds.end);
     let columns = format!("Quantiles of requests are histogram bounds | {QUANTILE_COLUMNS}");
     let mut text = format_section(&title, &columns, &phase_rows.chain(request_rows).collect_vec());
+    if records.run.has_preload {
+        text += &format_preload([("A node", &nodes), ("A generator", &generators)]);
+    }
     for (title, hosts, measures) in roles {
         text += &format_resources(title, hosts);
         text += &format_slowest(title, hosts, measures, slowest_count);
@@ -171,6 +175,34 @@ const OTHER_CORES: Measure = ("Other processes and interrupts", &|host| {
 const STEAL_CORES: Measure = ("Steal", &|host| host.get_rate("cpu.steal"));
 const RUN_QUEUE: Measure = ("Own threads waiting for a core", &|host| host.get_rate("wait."));
 const DISK_BUSY: Measure = ("Disk busy, %", &|host| 100.0 * host.get_rate("disk.busy_seconds"));
+
+/// Covers the time until the first generator had finished, in which all machines had work.
+fn format_preload(roles: [(&str, &[HostView]); 2]) -> String {
+    let find_period = |host: &HostView| {
+        let start_ms = *host.record.phase_end_times_ms.get(&Phase::CopyUsers)?;
+        let duration_s = host.record.phase_durations_s.get(&Phase::Preload)?;
+        Some(start_ms..start_ms + (duration_s * 1e3) as u64)
+    };
+    let periods = roles[1].1.iter().filter_map(find_period);
+    let Some(period_ms) = periods.min_by_key(|it| it.end) else { return String::new() };
+    let idle: Measure = ("Idle", &|host| host.get_rate("cpu.idle") + host.get_rate("cpu.iowait"));
+    let retransmissions: Measure =
+        ("TCP retransmissions/s", &|host| host.get_rate("tcp.retransmissions"));
+    let rows = roles.into_iter().flat_map(|(role, hosts)| {
+        let select_period =
+            |host| HostView { period_ms: period_ms.clone(), ..HostView::clone(host) };
+        let hosts = hosts.iter().map(select_period).collect_vec();
+        [OWN_CORES, OTHER_CORES, STEAL_CORES, idle, DISK_BUSY, retransmissions].map(
+            |(title, measure)| build_quantile_row(&hosts, (&format!("{role}: {title}"), measure)),
+        )
+    });
+    let columns = format!("CPU in cores | {QUANTILE_COLUMNS}");
+    format_section(
+        "The preload, until its first part ended",
+        &columns,
+        &rows.flatten().collect_vec(),
+    )
+}
 
 fn format_resources(title: &str, hosts: &[HostView]) -> String {
     // The median of the hosts' cost per login follows the quantiles.

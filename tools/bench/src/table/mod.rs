@@ -12,9 +12,12 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools as _;
+use rayon::prelude::*;
 
 use crate::hosts::{HostRecord, RunDescription, parse_seconds};
 use crate::report::merge::{self, MergedReports};
+
+const MAX_ERROR_COUNT: usize = 3;
 
 /// The arguments of `table`.
 #[derive(Debug, clap::Args)]
@@ -73,7 +76,13 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
     if !missing_names.is_empty() {
         println!("**Hosts without a record:** {missing_names}.");
     }
-    for error in records.records.iter().filter_map(|record| record.error.as_ref()).unique() {
+    for error in records
+        .records
+        .iter()
+        .filter_map(|record| record.error.as_ref())
+        .unique()
+        .take(MAX_ERROR_COUNT)
+    {
         println!("**Error:** {}", error.escape_debug());
     }
     print!("{}", logins::format_tables(&records, arguments.target_p99_ms));
@@ -86,13 +95,18 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
 
 impl RunRecords {
     fn load(arguments: &Arguments) -> Result<Self> {
-        let mut records: Vec<_> =
-            arguments.records.iter().map(|path| HostRecord::load(path)).try_collect()?;
-        let (run, start_time_ms) = (records[0].run.clone(), records[0].start_time_ms);
+        let mut records: Vec<_> = arguments
+            .records
+            .par_iter()
+            .map(|path| HostRecord::load(path))
+            .collect::<Result<_>>()?;
+        // A host that failed before the start signal has no time.
+        let start_time_ms = records.iter().find_map(|record| record.start_time_ms);
+        let run = records[0].run.clone();
         let error = records[0].error.clone().unwrap_or_default();
         for (record, path) in records.iter().zip(&arguments.records) {
             ensure!(
-                record.run == run && record.start_time_ms == start_time_ms,
+                record.run == run && record.start_time_ms.or(start_time_ms) == start_time_ms,
                 "{} and {} are from different runs",
                 arguments.records[0].display(),
                 path.display()
