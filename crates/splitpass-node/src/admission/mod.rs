@@ -56,6 +56,8 @@ const FLOOD_FACTOR: u64 = 32;
 const COOKIE_FACTOR: u64 = 4;
 /// A client sends the second copy whenever a reply is slightly late, and this one if it needs the operator.
 const NEEDED_COPY_NUMBER: u64 = 3;
+/// No login or write sends this many requests on one channel.
+const MIN_POOLED_COUNTER: u32 = 32;
 /// The connections that a worker without a backlog accepts between two passes.
 const MAX_ACCEPT_COUNT: usize = 64;
 /// The same in an overload. With fewer, a connection with a priority token expires in the kernel's queue.
@@ -273,6 +275,8 @@ impl<T> Admission<T> {
             _ if is_needed => Level::Needed,
             _ if is_late => Level::Late,
             _ if copy_number != Some(1) => Level::Redundant,
+            // A check goes to the three fastest operators, whatever their positions.
+            _ if id.counter >= MIN_POOLED_COUNTER => Level::Pooled,
             // A client repeats no retry, so the fourth operator serves it too if there is capacity.
             _ if id.counter > 0 => {
                 let operator_count = THRESHOLD + usize::from(!load.threshold.are_retries_equal);
@@ -525,7 +529,7 @@ impl<T> Admission<T> {
             }
             _ if shed_count <= served_count => true,
             Level::First | Level::Late => is_responsible,
-            Level::Retry | Level::Low | Level::Connection => false,
+            Level::Retry | Level::Pooled | Level::Low | Level::Connection => false,
         };
         has_hint.then_some(Hint::Overloaded)
     }

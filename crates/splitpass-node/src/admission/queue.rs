@@ -65,6 +65,9 @@ pub enum Level {
     Fifth,
     /// A later request, which would sustain an overload if it competed with first requests.
     Retry,
+    /// A request on a long-lived channel, which only session checks and imports have. They are too many to
+    /// rank with the retries, on which shed logins and wrong passwords depend.
+    Pooled,
     /// A retry that is left to the other operators, or a copy that shows no need.
     Redundant,
     /// A first request that has waited in the socket.
@@ -280,7 +283,7 @@ impl<T> Queue<T> {
         let protected_timeout = (timeout * PROTECTED_TIMEOUT_FACTOR).min(REQUEST_LIFETIME);
         let threshold = &mut self.load.threshold;
         let is_protected = |rank: Rank| {
-            matches!(rank.level, Level::First | Level::Retry)
+            matches!(rank.level, Level::First | Level::Retry | Level::Pooled)
                 && threshold.compute_demand(rank) <= 1.0
         };
         for (lane, timeout) in [

@@ -8,11 +8,12 @@ use super::queue::{Level, Rank};
 /// Each interval contributes this share to the averages.
 const AVERAGE_WEIGHT: f64 = 0.25;
 /// The levels that compete for what continuations and tokens leave, in their order.
-const RANKED_LEVELS: [Level; 7] = [
+const RANKED_LEVELS: [Level; 8] = [
     Level::First,
     Level::Fourth,
     Level::Fifth,
     Level::Retry,
+    Level::Pooled,
     Level::Redundant,
     Level::Late,
     Level::Low,
@@ -73,6 +74,7 @@ impl RankThreshold {
     pub(super) fn merge_level(&self, level: Level) -> Level {
         match level {
             Level::Retry if self.are_retries_equal || self.are_retries_few => Level::First,
+            Level::Pooled if self.are_retries_equal => Level::First,
             _ => level,
         }
     }

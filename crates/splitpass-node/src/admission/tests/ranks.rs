@@ -244,3 +244,17 @@ fn many_retries_compete_only_while_first_requests_alone_overload_the_node() {
         assert!(Range::contains(&expected_fraction, &fraction), "{fraction}");
     }
 }
+
+#[test]
+fn session_checks_get_only_the_capacity_that_first_requests_and_their_retries_leave() {
+    let mut worker = Worker::new(0);
+    let submit_jobs = |worker: &mut Worker| {
+        worker.submit_starts(CAPACITY * 3 / 4);
+        worker.submit_requests(1, 1, ORIGIN);
+        worker.submit_requests(CAPACITY, MIN_POOLED_COUNTER, ORIGIN);
+    };
+    worker.run_passes(1000, submit_jobs);
+    worker.run_passes(1000, submit_jobs);
+    assert_eq!(worker.count_served(Level::Retry), 250);
+    assert_eq!(worker.count_served(Level::Pooled), 250 * (CAPACITY / 4 - 1));
+}

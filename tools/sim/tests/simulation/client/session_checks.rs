@@ -72,3 +72,38 @@ fn two_members_that_begin_to_lie_or_to_refuse_change_no_answer() {
         assert!(duration <= 8 * STEP + 2 * ROUND_TRIP, "{duration:?}");
     }
 }
+
+/// Begins a check every 10 ms for 10 s, and returns the results.
+fn check_sessions_steadily(fixture: &Fixture, token: &Certified<SessionClaims>) -> Vec<bool> {
+    let checks = (0..1000).map(|index| async move {
+        fixture.sleep(Duration::from_millis(10) * index).await;
+        fixture.client.check_session(token).await == Ok(true)
+    });
+    fixture.block_on(futures::future::join_all(checks))
+}
+
+#[test]
+fn checks_without_a_quorum_do_not_double_their_requests_and_then_recover() {
+    let (fixture, token) = prepare_check(3);
+    let count_requests = |expected_result| {
+        fixture.requests.lock().clear();
+        assert_eq!(check_sessions_steadily(&fixture, &token), [expected_result; 1000]);
+        let receivers = fixture.list_receivers(|it| matches!(it, Request::CheckSession(_)));
+        receivers.into_iter().filter(|operator| *operator == 3).count()
+    };
+    let healthy_count = count_requests(true);
+    fixture.intercept(delay_by_index, |_, reply| reply.result = Err(Refusal::Overloaded));
+    let overloaded_count = count_requests(false);
+    assert!(overloaded_count < 2 * healthy_count, "{overloaded_count} against {healthy_count}");
+    fixture.intercept(delay_by_index, |_, _| {});
+    count_requests(true);
+}
+
+#[test]
+fn burst_beyond_the_window_waits_for_a_few_round_trips() {
+    let (fixture, token) = prepare_check(4);
+    let checks = (0..500).map(|_| fixture.client.check_session(&token));
+    let (results, duration) = fixture.measure(futures::future::join_all(checks));
+    assert_eq!(results, vec![Ok(true); 500]);
+    assert!(duration < 5 * (3 * STEP + ROUND_TRIP), "{duration:?}");
+}

@@ -3,26 +3,37 @@
 //!
 //! WebAssembly omits it, because every browser would download its 1 KB.
 
+mod window;
+
+use std::pin::pin;
 use std::time::Duration;
 
+use futures::future::{Either, select};
 use parking_lot::Mutex;
 use splitpass_protocol::message::{Request, Response};
 use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::{Epochs, NodeId, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
-use crate::delivery::timers::{add_sample, get_probe_timeout};
+use self::window::{Slot, Window};
+use crate::channels::Channels;
+use crate::delivery::timers::{REQUEST_TIMEOUT, add_sample, get_probe_timeout};
 use crate::exchange::{Event, Exchange};
 use crate::quorum::{Votes, collect_votes_until, find_agreement};
 
 /// After this long, one check asks all operators again.
 const QUORUM_LIFETIME: Duration = Duration::from_secs(1);
+/// With more windows, those without a check in progress are dropped.
+const MAX_WINDOW_COUNT: usize = 1024;
 
 /// The nodes of one account, by operator.
 type Owners = [NodeId; OPERATOR_COUNT];
 
-/// The fastest quorum of each set of owners that a recent check has asked.
+/// The fastest quorum and the window of each set of owners that a recent check has asked.
 #[derive(Default)]
-pub(crate) struct QuorumCache(Mutex<Vec<(Owners, Quorum)>>);
+pub(crate) struct QuorumCache {
+    quorums: Mutex<Vec<(Owners, Quorum)>>,
+    windows: Mutex<Vec<(Owners, Window)>>,
+}
 
 #[derive(Clone, Copy)]
 struct Quorum {
@@ -39,9 +50,48 @@ pub(crate) async fn collect_votes(
     request: &Request,
     read_vote: impl Fn(&Response) -> Option<(bool, Epochs)>,
 ) -> Option<bool> {
+    let owners = OperatorIndex::ALL.map(|it| exchange.operation.get_owner(it).id);
+    let slot = wait_for_slot(exchange, owners).await?;
+    // Among concurrent checks the other operators repair a loss, and copies would add to an overload.
+    exchange.driver.scheduler.conditions.sends_datagrams_once = !slot.is_only_slot();
+    let timeout = exchange.operation.get_platform().sleep(REQUEST_TIMEOUT);
+    match select(pin!(ask_operators(exchange, owners, request, read_vote)), timeout).await {
+        Either::Left((result, _)) => result.inspect(|_| slot.record_success()),
+        Either::Right(((), result)) => {
+            slot.record_timeout();
+            result.await
+        }
+    }
+}
+
+/// Returns `None` at the operation's deadline.
+async fn wait_for_slot(exchange: &mut Exchange, owners: Owners) -> Option<Slot> {
+    let operation = &exchange.operation;
+    let receiver = match operation.client.shared.quorum_cache.get_window(owners).acquire_slot() {
+        Ok(slot) => return Some(slot),
+        Err(receiver) => receiver,
+    };
+    // The checks in progress would otherwise find the pool empty, and cost the nodes key exchanges.
+    *operation.channels.lock() = Channels::default();
+    let timeout = operation.deadline.saturating_sub(operation.get_monotonic_time());
+    let Either::Left((Ok(slot), _)) =
+        select(receiver, operation.get_platform().sleep(timeout)).await
+    else {
+        return None;
+    };
+    operation.borrow_channels();
+    *exchange = Exchange::new(operation.clone());
+    Some(slot)
+}
+
+async fn ask_operators(
+    exchange: &mut Exchange,
+    owners: Owners,
+    request: &Request,
+    read_vote: impl Fn(&Response) -> Option<(bool, Epochs)>,
+) -> Option<bool> {
     let (client, start_time) = (exchange.operation.client.clone(), exchange.get_time());
     let (cache, operators) = (&client.shared.quorum_cache, exchange.operation.get_operators());
-    let owners = OperatorIndex::ALL.map(|it| exchange.operation.get_owner(it).id);
     let quorum = cache.select_quorum(owners, start_time);
     let quorum = quorum.filter(|it| (it.members - operators).is_empty());
     let mut votes = [None; OPERATOR_COUNT];
@@ -81,9 +131,22 @@ async fn wait_for_members(
 }
 
 impl QuorumCache {
+    fn get_window(&self, owners: Owners) -> Window {
+        let mut windows = self.windows.lock();
+        if let Some((_, window)) = windows.iter().find(|it| it.0 == owners) {
+            return window.clone();
+        }
+        if windows.len() >= MAX_WINDOW_COUNT {
+            windows.retain(|it| !it.1.is_unused());
+        }
+        let window = Window::new();
+        windows.push((owners, window.clone()));
+        window
+    }
+
     /// Returns `None` if the caller must ask all operators. Concurrent checks keep the old quorum.
     fn select_quorum(&self, owners: Owners, now: Duration) -> Option<Quorum> {
-        let mut quorums = self.0.lock();
+        let mut quorums = self.quorums.lock();
         let (_, quorum) = quorums.iter_mut().find(|it| it.0 == owners)?;
         if quorum.expiry <= now {
             quorum.expiry = now + QUORUM_LIFETIME;
@@ -94,7 +157,7 @@ impl QuorumCache {
 
     /// Without a `latency`, the quorum has failed and so expires.
     fn record_latency(&self, owners: Owners, latency: Option<Duration>) {
-        let mut quorums = self.0.lock();
+        let mut quorums = self.quorums.lock();
         let Some((_, quorum)) = quorums.iter_mut().find(|it| it.0 == owners) else { return };
         match latency {
             Some(latency) => quorum.latency = add_sample(Some(quorum.latency), latency),
@@ -103,7 +166,7 @@ impl QuorumCache {
     }
 
     fn insert_quorum(&self, owners: Owners, quorum: Quorum, now: Duration) {
-        let mut quorums = self.0.lock();
+        let mut quorums = self.quorums.lock();
         quorums.retain(|it| it.0 != owners && now < it.1.expiry);
         // More operators have voted only after a conflict of their epochs.
         if quorum.members.count() == THRESHOLD {
