@@ -23,7 +23,7 @@ import {
 import { submitForm, waitForHeading, waitForResult } from "./support/device.js";
 import { getSessionId } from "./support/notices.js";
 import { RelyingParty } from "./support/openid-client.js";
-import type { Tokens, UserAgent } from "./support/user-agent.js";
+import { CODE_VERIFIER, type Tokens, type UserAgent } from "./support/user-agent.js";
 
 const OFFLINE = { scope: "openid email offline_access" };
 const RESOURCE = "urn:notes";
@@ -43,6 +43,13 @@ function defineTests(database: DatabaseName): void {
     const claimedUri = "https://app.example/callback";
     clients.push(
       { ...clients[0], client_id: "back-end", offline_lifetime_hours: 2 },
+      {
+        client_id: "single-page",
+        token_endpoint_auth_method: "none",
+        grant_types: ["authorization_code", "refresh_token"],
+        redirect_uris: [`http://127.0.0.1:${deployment.sparePort}/callback`],
+        refresh_grace_seconds: 0,
+      },
       {
         ...clients[1],
         client_id: "app",
@@ -169,6 +176,58 @@ function defineTests(database: DatabaseName): void {
     await assertRefused(successes[0] ?? {}, backEnd);
     await waitUntil("the rows are deleted", async () => (await countOfflineRows(user)) === 0);
     assert.equal((await agent.redeem(code, "back-end")).error, "invalid_grant");
+  });
+
+  it("a client's 51st grant ends the least recently used one", async () => {
+    const { agent, tokens } = await createGrant(backEnd);
+    const [otherClient, used] = [
+      await app.obtainTokens(agent, OFFLINE),
+      await refresh(tokens, backEnd),
+    ];
+    const unused = [];
+    for (let count = 0; count < 50; count++)
+      unused.push(await backEnd.obtainTokens(agent, OFFLINE));
+    await assertRefused(unused[0] ?? {}, backEnd);
+    for (const kept of [used, unused[1] ?? {}]) await refresh(kept, backEnd);
+    await refresh(otherClient);
+    const { grants, isTruncated } = await readList(agent);
+    assert.deepEqual([grants.length, isTruncated], [50, true]);
+  });
+
+  it("a single-page application refreshes from its origin, until the logout", async () => {
+    await using device = await deployment.createDevice();
+    const agent = await deployment.logIn(await deployment.createUser());
+    await device.adoptCookies(agent);
+    const client = { client_id: "single-page", redirect_uri: desktopApp.redirectUri };
+    const query = agent.createAuthorizationQuery({ ...client, ...OFFLINE });
+    const page = await device.open(`/oidc/authorize?${query}`);
+    const requestTokens = (parameters: Record<string, string>) =>
+      page.evaluate(
+        async ([url, form]) =>
+          (
+            await fetch(url, { method: "POST", body: new URLSearchParams(form) })
+          ).json() as Promise<Tokens>,
+        [`${deployment.origin}/oidc/token`, { ...client, ...parameters }] as const,
+      );
+    const redeemCode = () => {
+      const code = new URL(page.url()).searchParams.get("code") ?? assert.fail(page.url());
+      return requestTokens({
+        grant_type: "authorization_code",
+        code,
+        code_verifier: CODE_VERIFIER,
+      });
+    };
+    const tryRefresh = ({ refresh_token = "" }: Tokens) =>
+      requestTokens({ grant_type: "refresh_token", refresh_token });
+    const reused = await redeemCode();
+    assert.equal((await tryRefresh(reused)).error, undefined);
+    assert.equal((await tryRefresh(reused)).error, "invalid_grant");
+
+    await page.goto(`${deployment.origin}/oidc/authorize?${query}`);
+    const successor = await tryRefresh(await redeemCode());
+    assert.equal(successor.error, undefined);
+    await agent.post("account/logout", { isEverywhere: false });
+    assert.equal((await tryRefresh(successor)).error, "invalid_grant");
   });
 
   it("a native app gets a grant after a login or a click, on any loopback port", async () => {

@@ -12,6 +12,20 @@ use crate::accounts::SESSION_CONDITION;
 use crate::database::{Database, DatabaseError, Row, params};
 use crate::time::get_time_ms;
 
+/// Per account and client. A logout everywhere must end all of them in one transaction.
+const MAX_GRANT_COUNT: i64 = 50;
+
+/// Ends the least recently used of the other grants. A logout may hold their locks, and wait for
+/// that of the browser's session.
+const END_EXCESS_GRANTS: &str = "UPDATE sessions SET expiry_time = 0 WHERE id IN (
+    SELECT id FROM sessions WHERE id IN (
+        SELECT sessions.id FROM sessions JOIN grants ON grants.id = sessions.id
+        WHERE sessions.account_id = $1 AND offline_client_id = $2 AND sessions.expiry_time > $3
+        ORDER BY CASE WHEN refresh_time > 0 THEN refresh_time ELSE login_time END DESC,
+            sessions.id DESC
+        LIMIT $4 OFFSET $4)
+    FOR UPDATE SKIP LOCKED)";
+
 /// An offline grant, as its user sees it.
 pub struct OfflineGrant {
     pub id: String,
@@ -38,6 +52,9 @@ pub(super) async fn insert_grants(
     let Some(row) = transaction.run_batch(INSERT_GRANT, &[values]).await?.pop().flatten() else {
         return Ok(None);
     };
+    let account_id: String = row.get("account_id")?;
+    let values = params![account_id, &code.grant.client_id, now, MAX_GRANT_COUNT - 1];
+    transaction.execute(END_EXCESS_GRANTS, values).await?;
     // The first statement has locked the browser's session, and shown that it is valid.
     let sql = "INSERT INTO sessions
             (id, offline_client_id, expiry_time, login_time, epoch, account_id, source, token)

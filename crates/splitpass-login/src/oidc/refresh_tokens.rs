@@ -7,6 +7,7 @@ use super::rules::clients::Client;
 use super::rules::tokens::{Grant, RefreshToken, Scopes};
 use crate::database::{BatchQuery, Value, params};
 use crate::error::ApiError;
+use crate::sealing::SealingKeys;
 use crate::service::Service;
 
 const PURPOSE: &str = "refresh token 2";
@@ -50,9 +51,7 @@ pub fn seal_token(service: &Service, token: &RefreshToken) -> String {
 }
 
 pub async fn open_token(service: &Service, text: &str) -> Result<Option<RefreshToken>, ApiError> {
-    let keys = &service.oidc.refresh_keys;
-    let open_first_format = || keys.unseal::<FirstFormat>(FIRST_PURPOSE, text).map(Into::into);
-    match keys.unseal(PURPOSE, text).or_else(open_first_format) {
+    match unseal_token(&service.oidc.refresh_keys, text) {
         None => service.oidc.stored_tokens.find_refresh_token(text).await,
         token => Ok(token),
     }
@@ -84,6 +83,11 @@ pub async fn is_usable(
         && (!token.is_rotating(client) || find_row.await?.is_some()))
 }
 
+fn unseal_token(keys: &SealingKeys, text: &str) -> Option<RefreshToken> {
+    let open_first_format = || keys.unseal::<FirstFormat>(FIRST_PURPOSE, text).map(Into::into);
+    keys.unseal(PURPOSE, text).or_else(open_first_format)
+}
+
 fn list_values(token: &RefreshToken, client: &Client, now: i64) -> Vec<Value> {
     let min_time = client.get_refresh_grace_ms().map_or(-1, |grace_ms| now - grace_ms);
     params![token.grant.derive_id(), token.id, token.parent_id, min_time]
@@ -96,5 +100,32 @@ impl From<FirstFormat> for RefreshToken {
         let grant =
             Grant { secret, client_id, scopes, login_time, key_thumbprint, ..Grant::default() };
         Self { grant, id, parent_id }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Applications keep refresh tokens across upgrades, so neither text may ever change.
+    const FIRST_TEXT: &str = "AWntJmgWE1MV6LcVlBwuHFedbBmMTjm1XTFqJRq71UtafKbuMRAoFFyr9qHQzx7o\
+        LDCAtBLjSiPgRH7yLo6etVyKvqKxyzQXjAGATu1MLg";
+    const SECOND_TEXT: &str = "ATybk6SDUgYNUuLwgrQ-11VidHkjN9VXfoHpDSgixkPn9F_nHdVJx45kRvJuLR3_\
+        WbMlPvh63HbMMwKtFzQYmAYcmoZYWAh6faL_O11ixSmfcYmpg2CB2173aOCQfR24BPaqrVE3lPgZ2a3XF1wHt6K7FpPtwZfu";
+
+    #[test]
+    fn opens_the_tokens_of_each_format() {
+        let keys = SealingKeys::new(&["key".to_owned()]);
+        let [first, second] = [FIRST_TEXT, SECOND_TEXT].map(|it| unseal_token(&keys, it).unwrap());
+        for RefreshToken { grant, id, parent_id } in [&first, &second] {
+            assert_eq!((&*grant.secret, &*grant.client_id), ("1:a", "app"));
+            assert_eq!((grant.login_time, grant.key_thumbprint.as_deref()), (Some(3), Some("k")));
+            assert_eq!((*id, *parent_id), (2, 1));
+        }
+        let format_scope = |grant: &Grant| grant.apis.format_scope(grant.scopes);
+        assert_eq!(format_scope(&first.grant), "openid offline_access");
+        assert_eq!(format_scope(&second.grant), "openid offline_access read");
+        assert_eq!(first.grant.derive_id() + "+", second.grant.derive_id());
+        assert_eq!(second.grant.offline.map(|terms| terms.expiry_time), Some(4));
     }
 }

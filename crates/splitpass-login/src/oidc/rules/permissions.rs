@@ -15,7 +15,6 @@ use super::parameters::Parameters;
 use super::tokens::Scopes;
 
 const DEFAULT_GRACE_SECONDS: u32 = 60;
-const MAX_GRACE_SECONDS: u32 = 3600;
 /// With each of these, other providers let a client request access.
 const UNSUPPORTED_PARAMETERS: [(&str, &str); 3] = [
     ("audience", "audience is not supported: send resource"),
@@ -136,10 +135,6 @@ impl Client {
                 || self.grant_types.contains(&GrantType::RefreshToken),
             "offline_lifetime_hours and refresh_grace_seconds need the grant type refresh_token"
         );
-        ensure!(
-            self.refresh_grace_seconds.is_none_or(|seconds| seconds <= MAX_GRACE_SECONDS),
-            "refresh_grace_seconds: expected at most {MAX_GRACE_SECONDS}"
-        );
         Ok(())
     }
 
@@ -154,5 +149,73 @@ impl Client {
         UNSUPPORTED_PARAMETERS.into_iter().try_for_each(|(name, description)| {
             InvalidRequest.require(parameters.find(name)?.is_none(), description)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use crate::oidc::rules::apis::Apis;
+    use crate::oidc::rules::clients::Clients;
+    use crate::oidc::rules::keys::{SigningKeys, generate_ecdsa_key};
+
+    /// Returns the error of a valid API and client after the changes to each.
+    fn describe_error(api_changes: Value, client_changes: Value) -> Option<String> {
+        let keys = SigningKeys::parse(&[generate_ecdsa_key().unwrap()]).unwrap();
+        let mut api =
+            json!({ "resource": "urn:a", "scopes": ["read"], "signingAlgorithm": "ES256" });
+        let mut client = json!({
+            "client_id": "a",
+            "client_secret": "s",
+            "grant_types": [],
+            "id_token_signed_response_alg": "ES256",
+        });
+        for (object, changes) in [(&mut api, api_changes), (&mut client, client_changes)] {
+            object.as_object_mut().unwrap().extend(changes.as_object().unwrap().clone());
+        }
+        let other_api = json!({ "resource": "urn:b", "signingAlgorithm": "ES256" });
+        let apis = Apis::parse(&[api, other_api], &keys);
+        let clients = apis.and_then(|apis| Clients::parse(&[client], &keys, &apis.into()));
+        clients.err().map(|error| format!("{error:#}"))
+    }
+
+    #[test]
+    fn names_the_cause_of_an_invalid_api() {
+        assert_eq!(describe_error(json!({}), json!({})), None);
+        for (changes, expected) in [
+            (json!({ "resource": "orders" }), "resource: expected an absolute URI"),
+            (json!({ "resource": "https://a.example/#a" }), "resource: expected"),
+            (json!({ "resource": " urn:a" }), "resource: expected"),
+            (json!({ "resource": "urn:b" }), "two APIs have the resource urn:b"),
+            (json!({ "scopes": ["read write"] }), "scopes[0]: expected printable ASCII"),
+            (json!({ "scopes": ["email"] }), "scopes[0]: email is reserved"),
+            (json!({ "scope": "read" }), "unknown field `scope`"),
+            (json!({ "tokenLifetimeSeconds": 3601 }), "tokenLifetimeSeconds: expected 1 to 3600"),
+            (json!({ "signingAlgorithm": "HS256" }), "signingAlgorithm: none of the signingKeys"),
+        ] {
+            let message = describe_error(changes, json!({})).unwrap();
+            assert!(message.contains(expected), "{message}");
+        }
+    }
+
+    #[test]
+    fn names_the_cause_of_an_invalid_permission() {
+        let (method, grant_types) = ("token_endpoint_auth_method", json!(["client_credentials"]));
+        for (changes, expected) in [
+            (json!({ "resources": { "urn:c": [] } }), "resources: apis lacks urn:c"),
+            (json!({ "resources": { "urn:b": ["read"] } }), "the API urn:b has no scope read"),
+            (json!({ "resources": ["urn:a"] }), "resources: invalid type"),
+            (json!({ "scope": "openid read" }), "List an API's scopes in resources"),
+            (json!({ "introspection_resources": ["urn:c"] }), "apis lacks urn:c"),
+            (json!({ "introspection_resources": ["urn:a"], method: "none" }), "must authenticate"),
+            (json!({ "grant_types": grant_types, method: "none" }), "must authenticate"),
+            (json!({ "grant_types": grant_types }), "resources is missing"),
+            (json!({ "offline_lifetime_hours": 1 }), "need the grant type refresh_token"),
+            (json!({ "offline_lifetime_hours": 0 }), "offline_lifetime_hours: invalid value"),
+        ] {
+            let message = describe_error(json!({}), changes).unwrap();
+            assert!(message.contains(expected), "{message}");
+        }
     }
 }
