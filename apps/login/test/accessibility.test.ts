@@ -57,6 +57,7 @@ it("has accessible views, and a login that needs only the keyboard", async () =>
 
   for (const [url, title] of Object.entries({
     "/account": "Your account",
+    "/account/sessions": "Your sessions and applications",
     "/account/password": "Change your password",
     "/account/address": "Change your e-mail address",
     "/account/recovery-code": "Create a new recovery code",

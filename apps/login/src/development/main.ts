@@ -10,6 +10,9 @@ import { parseArgs } from "node:util";
 
 import { Inbox } from "./inbox.js";
 
+/** The API of `example/orders_api.py`. */
+const RESOURCE = "urn:example:orders";
+
 const { values } = parseArgs({
   options: {
     dir: { type: "string", default: join(import.meta.dirname, "../../development") },
@@ -25,15 +28,29 @@ const configPath = join(directory, "login.json");
 /** Keeps the keys that the user has edited or added. The ports follow the command line. */
 function writeConfig(): { origin: string; secretsFile?: string } {
   const applicationUrl = `http://127.0.0.1:${applicationPort}`;
+  const resources = { [RESOURCE]: ["orders:read"] };
   const config = {
     clusterFile: "cluster/cluster.json",
     registrarKeyFile: "cluster/registrar.key",
+    apis: [{ resource: RESOURCE, scopes: ["orders:read"] }],
     clients: [
       {
         client_id: "example",
         client_secret: "development",
         redirect_uris: [`${applicationUrl}/callback`],
         post_logout_redirect_uris: [`${applicationUrl}/`],
+        grant_types: ["authorization_code", "client_credentials"],
+        resources,
+      },
+      {
+        client_id: "mobile",
+        client_name: "Example app",
+        application_type: "native",
+        token_endpoint_auth_method: "none",
+        grant_types: ["authorization_code", "refresh_token"],
+        redirect_uris: ["http://127.0.0.1/callback", "com.example.app:/callback"],
+        offline_lifetime_hours: 720,
+        resources,
       },
     ],
     ...(existsSync(configPath) &&

@@ -44,6 +44,8 @@ from authlib.oauth2.rfc6749 import wrappers
 offset_path = pathlib.Path(os.environ["CLOCK_OFFSET_PATH"])
 wrappers.time = types.SimpleNamespace(time=lambda: time.time() + int(offset_path.read_text()))
 del sys.argv[0]
+sys.path[0] = os.path.dirname(sys.argv[0])
+sys.dont_write_bytecode = True
 runpy.run_path(sys.argv[0], run_name="__main__")`;
 
 /** How many browser tests of one deployment run at once. */
