@@ -6,7 +6,8 @@ import { after, before, it } from "node:test";
 import * as oidc from "openid-client";
 
 import { Deployment, PASSWORD } from "./support/deployment.js";
-import { waitForHeading } from "./support/device.js";
+import { submitForm, waitForHeading } from "./support/device.js";
+import { attachAuthenticator } from "./support/factors.js";
 import { RelyingParty } from "./support/openid-client.js";
 
 const [RESOURCE, OTHER_RESOURCE] = ["urn:example:orders", "urn:other"];
@@ -34,6 +35,27 @@ it("gets a token for the API, and calls it for the user", async () => {
   assert.deepEqual(JSON.parse(await page.locator("pre").innerText()), expected);
   await page.getByRole("link", { name: "Back" }).click();
   assert.equal(await page.locator("#email").innerText(), email);
+});
+
+it("steps up when the API asks for a second factor, unless the user cancels", async () => {
+  await using device = await deployment.createDevice();
+  const { agent, subject } = await deployment.createConfirmedLogin();
+  await device.adoptCookies(agent);
+  const page = await device.openApplication();
+  await attachAuthenticator(page);
+  const link = page.getByRole("link", { name: "Call the API with a second factor" });
+  await link.click();
+  await page.getByText("Cancel the login").click();
+  await page.getByText("unmet_authentication_requirements").waitFor();
+
+  await page.goto(deployment.applicationUrl);
+  await link.click();
+  for (const button of ["Add a passkey or security key", "Add it", "I have saved them"]) {
+    await submitForm(page, button);
+  }
+  await waitForHeading(page, "The API answered 200");
+  const expected = { owner: subject, invoices: ["12.00 for a teapot"] };
+  assert.deepEqual(JSON.parse(await page.locator("pre").innerText()), expected);
 });
 
 it("has an API that needs its own audience and scope", async () => {

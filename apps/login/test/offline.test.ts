@@ -9,6 +9,7 @@ import { decodeJwt } from "jose";
 import { sql } from "kysely";
 import * as oidc from "openid-client";
 
+import { checkView } from "./support/accessibility.js";
 import {
   createAddress,
   DATABASES,
@@ -237,7 +238,7 @@ function defineTests(database: DatabaseName): void {
     for (const [button, fields] of [["Log in", login], ["Continue"], ["Cancel"]] as const) {
       const { url, redeem } = await desktopApp.createRequest(OFFLINE);
       const page = await device.open(url.href);
-      if (!fields) await waitForHeading(page, "Continue to Notes <i>?");
+      if (!fields) await checkView(page, "Continue to Notes <i>?");
       await submitForm(page, button, fields);
       await waitForHeading(page, "Return to the app");
       const tokens = redeem(new URL(page.url()));
@@ -276,7 +277,7 @@ function defineTests(database: DatabaseName): void {
     await device.adoptCookies(await deployment.logIn(user));
     const page = await device.open("/account");
     await page.getByRole("link", { name: LIST_TITLE }).click();
-    await waitForHeading(page, LIST_TITLE);
+    await checkView(page, LIST_TITLE);
     assert.equal(
       await page.locator("p#provider-reset").innerText(),
       "Example has never reset your password.",
