@@ -23,7 +23,8 @@ const WRONG_CODES_PER_DAY = 12;
 for (const database of DATABASES) {
   describe(`second factors in ${database}`, { concurrency: 4 }, () => {
     const deployment = new Deployment();
-    before(() => deployment.start({ database, hasBrowser: false }));
+    const clientVariants = [{ client_id: "offline", offline_lifetime_hours: 24 }];
+    before(() => deployment.start({ database, hasBrowser: false, clientVariants }));
     after(() => deployment.stop());
 
     /** Tries everything that a session allows. */
@@ -263,6 +264,14 @@ for (const database of DATABASES) {
       );
     });
 
+    it("accepts an RSA passkey, as Windows Hello creates one, beside another", async () => {
+      const user = await deployment.createConfirmedLogin();
+      await addSecurityKey(user.agent, deployment.origin);
+      const key = await addSecurityKey(user.agent, deployment.origin, true);
+      const agent = await enterPassword(deployment, user);
+      assert.equal(await submitProof(agent, await key.createProof(agent)), "ok");
+    });
+
     it("starts the session with another code after a lost response", async () => {
       const user = await createProtectedUser(deployment);
       const agent = await enterPassword(deployment, user);
@@ -322,16 +331,40 @@ for (const database of DATABASES) {
         await thief.obtainTokens(),
         await user.agent.obtainTokens(),
       ];
+      const offlineParameters = { client_id: "offline", scope: "openid offline_access" };
+      const offlineTokens = await thief.redeem(await thief.authorize(offlineParameters), "offline");
+      const refreshOffline = () =>
+        thief.requestTokens({
+          client_id: "offline",
+          grant_type: "refresh_token",
+          refresh_token: offlineTokens.refresh_token ?? "",
+        });
+      assert.equal((await refreshOffline()).error, undefined);
       const unredeemedCode = await thief.authorize();
       const copy = new UserAgent(deployment);
       for (const [name, cookie] of user.agent.cookies) copy.cookies.set(name, cookie);
       await addTotp(user.agent);
       assert.equal((await thief.refresh(stolenTokens)).error, "invalid_grant");
+      assert.equal((await refreshOffline()).error, "invalid_grant");
       assert.equal((await thief.redeem(unredeemedCode)).error, "invalid_grant");
       await assertHasNoSession(thief);
       await assertHasNoSession(copy);
       assert.equal((await user.agent.refresh(ownTokens)).error, undefined);
       await deployment.waitForMessage(user.email, "A second factor was added");
+    });
+
+    it("gives no lasting session to a login that races the first factor", async () => {
+      const { username, password, agent } = await deployment.createConfirmedLogin();
+      const proofs = [];
+      while (proofs.length < 8) proofs.push(await deployment.prove(username, password));
+      const enrollment = addTotp(agent);
+      const thieves = [];
+      for (const proof of proofs) {
+        thieves.push(new UserAgent(deployment));
+        await thieves.at(-1)?.post("login", proof);
+      }
+      await enrollment;
+      for (const thief of thieves) assert.equal((await thief.authorize()).page?.name, "login");
     });
 
     it("ends the other sessions with a removal, and the backup codes with the last one", async () => {

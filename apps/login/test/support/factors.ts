@@ -54,18 +54,26 @@ export class TotpApp {
   }
 }
 
-/** A key with one ES256 credential, whose answers a test can falsify. */
+/** A key with one ES256 or RS256 credential, whose answers a test can falsify. */
 export class SecurityKey {
   readonly id = randomBytes(32);
-  readonly keyPair = generateKeyPairSync("ec", { namedCurve: "P-256" });
+  readonly keyPair;
   counter = 0;
 
-  constructor(readonly origin: string) {}
+  constructor(
+    readonly origin: string,
+    isRsa = false,
+  ) {
+    this.keyPair = isRsa
+      ? generateKeyPairSync("rsa", { modulusLength: 2048 })
+      : generateKeyPairSync("ec", { namedCurve: "P-256" });
+  }
 
-  /** RFC 9053, section 7.1.1. */
+  /** RFC 9053, section 7.1.1, and RFC 8230, section 4. */
   encodePublicKey(): Buffer {
-    const { x = "", y = "" } = this.keyPair.publicKey.export({ format: "jwk" });
+    const { x = "", y = "", n } = this.keyPair.publicKey.export({ format: "jwk" });
     const toHex = (text: string) => Buffer.from(text, "base64url").toString("hex");
+    if (n) return Buffer.from(`a401030339010020590100${toHex(n)}2143010001`, "hex");
     return Buffer.from(`a5010203262001215820${toHex(x)}225820${toHex(y)}`, "hex");
   }
 
@@ -77,10 +85,14 @@ export class SecurityKey {
       this.id,
       this.encodePublicKey(),
     ]);
-    // The CBOR of { fmt: "none", attStmt: {}, authData: data }.
-    const header = Buffer.from("\xa3cfmtdnonegattStmt\xa0hauthDataX", "latin1");
+    // The CBOR of { fmt: "made-up", attStmt: {}, authData: data }. The service must ignore `fmt`.
+    const header = Buffer.from("\xa3cfmtgmade-upgattStmt\xa0hauthDataY", "latin1");
     return this.#encodeCredential({
-      attestationObject: Buffer.concat([header, Buffer.from([data.length]), data]),
+      attestationObject: Buffer.concat([
+        header,
+        Buffer.from([data.length >> 8, data.length]),
+        data,
+      ]),
       clientDataJSON: encodeClientData("webauthn.create", challenge, this.origin),
     });
   }
@@ -147,11 +159,15 @@ export async function addTotp(agent: UserAgent) {
   return { app, backupCodes: reply.backupCodes ?? [] };
 }
 
-export async function addSecurityKey(agent: UserAgent, origin: string): Promise<SecurityKey> {
+export async function addSecurityKey(
+  agent: UserAgent,
+  origin: string,
+  isRsa = false,
+): Promise<SecurityKey> {
   const { ceremony, options, code } = await agent.post("account/factors/start", {
     kind: "passkey",
   });
-  const key = new SecurityKey(origin);
+  const key = new SecurityKey(origin, isRsa);
   const credential = key.register(options?.challenge ?? assert.fail(code));
   const reply = await agent.post("account/factors/add", { name: "Key", ceremony, credential });
   assert.equal(reply.code, undefined);

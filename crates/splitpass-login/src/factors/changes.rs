@@ -116,7 +116,7 @@ pub async fn add_factor(
             Secret::Totp(Totp { last_step: step.ok_or(ErrorCode::WrongCode)?, ..totp })
         }
         (EnrollmentState::Passkey(state), None, Some(response)) => {
-            let passkey = RelyingParty::new(&service.config).finish_registration(&response, &state);
+            let passkey = RelyingParty::new(&service.config).finish_registration(response, &state);
             Secret::Passkey(passkey.ok_or(ErrorCode::WrongPasskey)?)
         }
         _ => return Err(ErrorCode::InvalidRequest.into()),

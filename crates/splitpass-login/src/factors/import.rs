@@ -1,7 +1,7 @@
 //! The factors of Keycloak's export.
 
 use splitpass_rows::{ExportedFactor, ExportedSecret};
-use webauthn_rs_core::proto::COSEKey;
+use webauthn_rs_core::proto::{COSEAlgorithm, COSEKey};
 
 use super::backup_codes::BackupCodes;
 use super::passkeys::{MAX_CREDENTIAL_ID_LENGTH, Passkey};
@@ -25,7 +25,8 @@ pub fn convert_factors(exported: &[ExportedFactor]) -> Result<Vec<Factor>, Strin
         let secret = convert_secret(secret).ok_or_else(|| {
             format!("`{column}` has a malformed secret, or an unsupported algorithm or length")
         })?;
-        let name = label.chars().filter(|it| !it.is_control()).take(MAX_NAME_LENGTH).collect();
+        let name =
+            label.replace(char::is_control, " ").trim().chars().take(MAX_NAME_LENGTH).collect();
         let factor = Factor::new(name, secret);
         let is_past = |time: &i64| (0..factor.creation_time).contains(time);
         let creation_time = creation_time.filter(is_past).unwrap_or(factor.creation_time);
@@ -82,7 +83,9 @@ fn convert_secret(secret: &ExportedSecret) -> Option<Secret> {
             let credential_id = decode_base64(credential_id).filter(is_valid)?;
             let value: serde_cbor_2::Value =
                 serde_cbor_2::from_slice(&decode_base64(public_key)?).ok()?;
-            let public_key = COSEKey::try_from(&value).ok()?;
+            // The library reads a key of P-521, but accepts none of its signatures.
+            let public_key =
+                COSEKey::try_from(&value).ok().filter(|it| it.type_ != COSEAlgorithm::ES521)?;
             // Keycloak stores a count of logins, which need not be the authenticator's counter.
             Secret::Passkey(Passkey { credential_id, public_key, counter: 0, transports: None })
         }

@@ -3,9 +3,11 @@
 //! The password is the first factor, so an authenticator shows only the user's presence. No
 //! attestation is requested.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use serde_cbor_2::Value as Cbor;
 use url::Url;
 use webauthn_rs_core::WebauthnCore;
 use webauthn_rs_core::proto::{
@@ -67,11 +69,13 @@ impl RelyingParty {
 
     pub fn finish_registration(
         &self,
-        response: &RegisterPublicKeyCredential,
+        mut response: RegisterPublicKeyCredential,
         state: &RegistrationState,
     ) -> Option<Passkey> {
+        let object = &mut response.response.attestation_object;
+        *object = remove_attestation(object)?;
         let Credential { cred_id, cred, counter, transports, .. } =
-            self.0.register_credential(response, state, None).ok()?;
+            self.0.register_credential(&response, state, None).ok()?;
         let transports = transports.filter(|it| it.len() <= MAX_TRANSPORT_COUNT);
         (cred_id.len() <= MAX_CREDENTIAL_ID_LENGTH).then_some(Passkey {
             credential_id: cred_id,
@@ -125,4 +129,13 @@ impl Passkey {
             attestation_format: AttestationFormat::None,
         }
     }
+}
+
+/// Gives an attestation object the format `none`, as a browser may (section 5.1.3). No attestation
+/// is trusted, so no stranger's certificate needs to be parsed.
+fn remove_attestation(object: &[u8]) -> Option<Vec<u8>> {
+    let mut members: BTreeMap<String, Cbor> = serde_cbor_2::from_slice(object).ok()?;
+    members.insert("fmt".to_owned(), Cbor::Text("none".to_owned()));
+    members.insert("attStmt".to_owned(), Cbor::Map(BTreeMap::new()));
+    serde_cbor_2::to_vec(&members).ok()
 }

@@ -49,7 +49,7 @@ type PendingRequest = (String, AuthorizationRequest);
 /// What a request needs next.
 enum Step {
     LogIn,
-    StepUp(Session, Level),
+    RaiseLevel(Session, Level),
     AskConsent(Session),
     Respond(Response),
 }
@@ -130,7 +130,7 @@ pub(super) async fn resume_authorization(
         Step::Respond(response) => {
             ([(SET_COOKIE, format_request_cookie(&service, &id, None))], response).into_response()
         }
-        Step::StepUp(session, level) => {
+        Step::RaiseLevel(session, level) => {
             let step_up = Some((level, return_path));
             create_factors_page(&service, (&browser, &session), step_up).await?.into_response()
         }
@@ -224,7 +224,7 @@ async fn try_authorize(
         if let Some(level) = request.find_missing_level(describe_login(&session), clients) {
             InteractionRequired
                 .require(!request.is_silent, "the user must show a second factor")?;
-            return Ok(Step::StepUp(session, level));
+            return Ok(Step::RaiseLevel(session, level));
         }
         if request.needs_consent(describe_login(&session)) {
             ConsentRequired.require(!request.is_silent, "the user must confirm the request")?;
