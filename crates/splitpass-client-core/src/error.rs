@@ -18,7 +18,8 @@ pub enum ClientError {
     /// The ticket is missing or unusable.
     #[error(transparent)]
     InvalidTicket(#[from] TicketError),
-    /// An argument was rejected. Only `min_password_length` and storage can fail after requests.
+    /// An argument was rejected. Only `min_password_length`, storage and the account key can fail
+    /// after requests.
     #[error(transparent)]
     InvalidInput(#[from] InputError),
     /// The account is at its guess limit. A login with the recovery code or an `admit` ticket uses a

@@ -1,9 +1,11 @@
 //! The operations of a [`Client`] that need a password, a token or nothing.
 
+use crate::account_key::OpenedReport;
 use crate::cluster_update;
 use crate::code_backup::Backups;
 use crate::device::Device;
 use crate::exchange::Exchange;
+use crate::key_transfer::KeyAction;
 use crate::operation::Operation;
 #[cfg(target_arch = "wasm32")]
 use crate::quorum::collect_votes;
@@ -17,6 +19,7 @@ use crate::{
 };
 use futures::future::join;
 use splitpass_protocol::account::{WriteKind, WriteValue};
+use splitpass_protocol::account_key::KeyAccess;
 use splitpass_protocol::cluster::Cluster;
 use splitpass_protocol::encoding::encode;
 use splitpass_protocol::message::{Refusal, Request, Response};
@@ -65,7 +68,17 @@ impl Client {
         &self,
         username: &str,
         password: &str,
+        options: RegisterOptions<'_>,
+    ) -> Result<WriteReceipt, ClientError> {
+        self.run_registration(username, password, options, KeyAction::Keep).await
+    }
+
+    pub(super) async fn run_registration(
+        &self,
+        username: &str,
+        password: &str,
         RegisterOptions { ticket, device }: RegisterOptions<'_>,
+        key_action: KeyAction,
     ) -> Result<WriteReceipt, ClientError> {
         let username = Username::parse(username)?;
         let password = self.parse_new_password(password, &username).await?;
@@ -77,7 +90,7 @@ impl Client {
                 operation,
                 &username,
                 &password,
-                WriteKind::Register,
+                (WriteKind::Register, key_action),
                 authority,
                 &mut device,
             )
@@ -103,8 +116,19 @@ impl Client {
         username: &str,
         password: &str,
         request: &SessionRequest,
-        LoginOptions { device, ticket, recovery_code }: LoginOptions<'_>,
+        options: LoginOptions<'_>,
     ) -> Result<Session, ClientError> {
+        Ok(self.run_login(username, password, request, options, None).await?.0)
+    }
+
+    pub(super) async fn run_login(
+        &self,
+        username: &str,
+        password: &str,
+        request: &SessionRequest,
+        LoginOptions { device, ticket, recovery_code }: LoginOptions<'_>,
+        key_access: Option<KeyAccess>,
+    ) -> Result<(Session, Option<Box<OpenedReport>>), ClientError> {
         let (username, password) = (Username::parse(username)?, Password::parse(password)?);
         if ticket.is_some_and(|it| !matches!(it.get_action(), Action::Admit | Action::Change)) {
             return Err(TicketError::WrongAction.into());
@@ -119,10 +143,10 @@ impl Client {
         let mut operation = Operation::new(self, account);
         let oprf_input = password.build_oprf_input(cluster.get_id(), &username);
         let result =
-            create_session(&mut operation, &oprf_input, request, &mut device, ticket).await;
+            create_session(&mut operation, &oprf_input, request, &mut device, ticket, key_access)
+                .await;
         device.save().await;
-        let (proof, claims, session_key) = result?;
-        let certified = Certified { statement: claims, signatures: proof.certified.signatures };
+        let (proof, certified, session_key) = result?;
         let recovery_code = match backups {
             Some(backups) => backups.take_unconfirmed_code(&proof).await,
             None => None,
@@ -137,10 +161,10 @@ impl Client {
                 ticket,
             );
         }
-        Ok(Session { certified, session_key, recovery_code })
+        Ok((Session { certified, session_key, recovery_code }, proof.key_report))
     }
 
-    /// Replaces the password and the device key. The recovery code stays valid.
+    /// Replaces the password and the device key. The recovery code and the account key stay.
     pub async fn change_password(
         &self,
         username: &str,
@@ -163,7 +187,7 @@ impl Client {
     }
 
     /// Sets a new password and a new recovery code. `recovery_code` is the account's code, or one
-    /// whose key three operators' administrators have approved.
+    /// whose key three operators' administrators have approved. Only the former keeps the account key.
     ///
     /// A repetition returns the same code until [`Self::confirm_saved_code`] is called.
     pub async fn reset(
@@ -175,7 +199,9 @@ impl Client {
     ) -> Result<WriteReceipt, ClientError> {
         let username = Username::parse(username)?;
         let password = self.parse_new_password(new_password, &username).await?;
-        let key = recovery_code.derive_key(&username.derive_account(self.get_cluster().get_id()));
+        let account = username.derive_account(self.get_cluster().get_id());
+        let key = recovery_code.derive_key(&account);
+        let key_action = KeyAction::Recover(recovery_code.derive_wrapping_key(&account));
         let authority = Authority::RecoveryKey(&key, ticket);
         let mut device = self.open_device(&username, device).await;
         let operation = &mut self.create_operation(&username);
@@ -184,7 +210,7 @@ impl Client {
                 operation,
                 &username,
                 &password,
-                WriteKind::Reset,
+                (WriteKind::Reset, key_action),
                 authority,
                 &mut device,
             )

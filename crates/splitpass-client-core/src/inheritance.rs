@@ -1,8 +1,8 @@
 //! Passes the key of a recovery code's backup on to the credential of a change or a refresh.
 //!
 //! Another device may have that backup, so the new credential gets the old one's
-//! [`InheritedKey`]. Only a login reveals it, and a login authorizes one fixed value. A change
-//! therefore logs in a second time, unless this device has the backup and moves it to a new key.
+//! [`InheritedKey`]. Only a login reveals it, so a change builds its value after that. If this
+//! device has the backup, it moves it to a new key instead.
 
 use parking_lot::Mutex;
 use splitpass_crypto::{InheritedKey, SymmetricKey};

@@ -92,6 +92,12 @@ pub enum InputError {
     /// A recovery code that the user may not have could not be saved, so the write was not sent.
     #[error("nothing was written, because `storage` cannot save the new recovery code: {0}")]
     Storage(StorageError),
+    /// The account key's wrap does not open, and the write would replace its other one.
+    #[error("nothing was written, because the account key does not decrypt and would be lost")]
+    UnreadableAccountKey,
+    /// The key to rotate is neither the account's current nor its previous one.
+    #[error("key_id names neither the current nor the previous account key")]
+    WrongAccountKeyId,
     /// A key or an Argon2 profile is unusable.
     #[error(transparent)]
     Crypto(#[from] CryptoError),

@@ -2,12 +2,14 @@
 //!
 //! Each module imports only from its own layer and those before it, and without a cycle:
 //!
-//! 1. Values and traits: `input_error`, `input`, `error`, `storage`, `carriers`, `platform`.
+//! 1. Values and traits: `input_error`, `input`, `error`, `storage`, `carriers`, `platform`,
+//!    `account_key`.
 //! 2. State: `delivery`, `documents`, `attempts`, `channels`, `shared`, `client`, `items`, `device`.
 //! 3. Requests: `operation`, `driver`, `exchange`, `quorum`, `cluster_update`.
-//! 4. Protocols: `login`, `code_backup`, `write`, `refresh`.
-//! 5. The public operations: `recovery`, `flows`.
+//! 4. Protocols: `login`, `code_backup`, `key_transfer`, `write`, `refresh`.
+//! 5. The public operations: `recovery`, `flows`, `key_flows`.
 
+mod account_key;
 mod attempts;
 mod carriers;
 mod channel_pool;
@@ -32,7 +34,9 @@ mod inheritance;
 mod input;
 mod input_error;
 mod items;
+mod key_flows;
 mod key_log;
+mod key_transfer;
 mod login;
 mod migration_key;
 mod operation;
@@ -56,6 +60,7 @@ mod timed_storage;
 mod unicode;
 mod write;
 
+pub use account_key::{AccountKey, AccountKeyStatus};
 pub use carriers::{Carrier, CarrierError, Carriers};
 pub use client::{Client, ClientConfig};
 pub use credential::{Registration, build_credential, build_registration};

@@ -13,7 +13,8 @@ use splitpass_protocol::ticket::TicketError;
 
 use super::code_backup::CodeBackup;
 use super::device::Device;
-use super::login::{Handshake, prove_password};
+use super::key_transfer::{KeyAction, KeyTransfer};
+use super::login::{Goal, Handshake, prove_password};
 use super::operation::Operation;
 use super::write::Authority;
 use super::{
@@ -29,7 +30,8 @@ const TICKET_RETRY_DELAYS: [Duration; 3] =
     [Duration::ZERO, Duration::from_millis(1250), Duration::from_millis(2500)];
 
 impl Client {
-    /// Sets a new password and a new recovery code with the `reset` ticket in `options` alone.
+    /// Sets a new password and a new recovery code with the `reset` ticket in `options` alone. It
+    /// destroys the account key.
     ///
     /// Give the ticket a [source](crate::Ticket::with_source), or a thief who keeps writing can void it.
     pub async fn reset_with_ticket(
@@ -53,22 +55,32 @@ impl Client {
         self.write_by_ticket(&Username::parse(username)?, None, options).await
     }
 
-    /// Replaces the recovery code, with the password and a `recovery-code` ticket. Sessions and the
-    /// device key stay.
+    /// Replaces the recovery code, with the password and a `recovery-code` ticket. Sessions, the
+    /// device key and the account key stay.
     ///
     /// A repetition returns the same code until [`Self::confirm_saved_code`] is called.
     pub async fn replace_recovery_code(
         &self,
         username: &str,
         password: &str,
+        options: WriteOptions<'_>,
+    ) -> Result<WriteReceipt, ClientError> {
+        self.run_code_replacement(username, password, options, KeyAction::Keep).await
+    }
+
+    pub(super) async fn run_code_replacement(
+        &self,
+        username: &str,
+        password: &str,
         WriteOptions { device, ticket }: WriteOptions<'_>,
+        key_action: KeyAction,
     ) -> Result<WriteReceipt, ClientError> {
         let (username, password) = (Username::parse(username)?, Password::parse(password)?);
         let oprf_input = password.build_oprf_input(self.get_cluster().get_id(), &username);
         let authority = Authority::Password(&oprf_input, Some(ticket.ok_or(TicketError::Missing)?));
         let mut device = self.open_device(&username, device).await;
         let (operation, kind) =
-            (&mut self.create_operation(&username), WriteKind::ReplaceRecoveryCode);
+            (&mut self.create_operation(&username), (WriteKind::ReplaceRecoveryCode, key_action));
         let result = self
             .set_password_and_code(operation, &username, &password, kind, authority, &mut device)
             .await;
@@ -94,7 +106,7 @@ impl Client {
             let authority = Authority::Ticket(&ticket);
             let result = match new_password {
                 Some(password) => {
-                    let kind = WriteKind::ProviderReset;
+                    let kind = (WriteKind::ProviderReset, KeyAction::Keep);
                     self.set_password_and_code(
                         operation, username, password, kind, authority, device,
                     )
@@ -124,21 +136,28 @@ impl Client {
         operation: &mut Operation,
         username: &Username,
         password: &Password,
-        kind: WriteKind,
+        (kind, key_action): (WriteKind, KeyAction),
         authority: Authority<'_>,
         device: &mut Device<'_>,
     ) -> Result<WriteReceipt, ClientError> {
         let account = operation.account;
         let code = RecoveryCode::generate(&mut PlatformRng(&*self.shared.platform));
-        let request = match authority {
+        let mut request = match authority {
             Authority::RecoveryKey(key, _) => encode(&(account, Some(key.get_public_key()))),
             _ if kind == WriteKind::Register => encode(&(account, None::<()>)),
             // A repetition may have another ticket.
             _ => encode(&(account, kind)),
         };
+        // An earlier write that did less to the account key is no copy of this request.
+        match &key_action {
+            KeyAction::Keep | KeyAction::Recover(_) => {}
+            KeyAction::Create(_) => request.push(0),
+            KeyAction::Rotate(key_id, _) => request.extend(key_id.0),
+        }
         let backup = CodeBackup::open(self, account, &request, &code).await;
         let mut new_password = self.prepare_password(username, password);
         new_password.backup = backup.as_ref();
+        new_password.key_transfer = KeyTransfer::new(key_action);
         let result =
             self.set_password(operation, new_password, kind, authority, Some(code), device).await;
 
@@ -196,7 +215,8 @@ impl Client {
             nonce: Nonce(platform.generate_bytes()),
             client_key: ExchangeKey::generate(&mut PlatformRng(platform)).get_public_key(),
         };
-        let proof = match prove_password(operation, handshake, purpose, device, None).await {
+        let goal = Goal { purpose, key_access: None };
+        let (proof, _) = match prove_password(operation, handshake, goal, device, None).await {
             // Only the keys that the login had time for were throttled.
             Err(ClientError::Throttled { .. })
                 if operation.get_monotonic_time() >= operation.deadline =>
@@ -210,7 +230,7 @@ impl Client {
             }
             result => result?,
         };
-        let (version, code) = (proof.get_version(), backup.find_code(&proof).await);
+        let (version, code) = (proof.version, backup.find_code(&proof).await);
         Ok(code.map(|code| WriteReceipt { version, recovery_code: Some(code) }))
     }
 }

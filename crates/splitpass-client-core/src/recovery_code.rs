@@ -1,7 +1,7 @@
 //! Recovery codes and the signing keys that they derive.
 
 use rand_core::CryptoRng;
-use splitpass_crypto::{SigningKey, compute_digest};
+use splitpass_crypto::{SigningKey, SymmetricKey, compute_digest};
 use splitpass_protocol::AccountId;
 use zeroize::Zeroizing;
 
@@ -70,6 +70,12 @@ impl RecoveryCode {
     pub fn derive_key(&self, account: &AccountId) -> SigningKey {
         let seed = compute_digest("splitpass/1/recovery-key", &[&account.0, &*self.0]);
         SigningKey::from_seed(&Zeroizing::new(seed.0))
+    }
+
+    /// Derives the key under which the root key of `account` is wrapped.
+    pub fn derive_wrapping_key(&self, account: &AccountId) -> SymmetricKey {
+        let digest = compute_digest("splitpass/8/recovery-wrap", &[&account.0, &*self.0]);
+        SymmetricKey::from_bytes(&Zeroizing::new(digest.0))
     }
 }
 

@@ -7,6 +7,7 @@ use splitpass_protocol::ticket::Action;
 
 use super::cluster_update::wait_for_cluster_update;
 use super::device::Device;
+use super::key_transfer::KeyTransfer;
 use super::login::Proof;
 use super::operation::Operation;
 use super::write::{Authority, NewPassword};
@@ -43,6 +44,8 @@ impl Client {
             let (mut operation, handshake) = (operation.clone(), proof.handshake.clone());
             let (client, ticket, version) = (self.clone(), ticket.cloned(), claims.version);
             let inherited_key = proof.envelope.get_inherited_key().clone();
+            let key_transfer = KeyTransfer::default();
+            key_transfer.record_report(proof.key_report.as_deref());
             let refresh = async move {
                 wait_for_cluster_update(&mut operation).await?;
                 if !is_refresh_due(&client) {
@@ -51,8 +54,14 @@ impl Client {
                 let mut device = Device::default();
                 device.get_state().device_key = Some(device_key.clone());
                 let (username, password) = (&username, &password);
-                let new_password =
-                    NewPassword { username, password, device_key, inherited_key, backup: None };
+                let new_password = NewPassword {
+                    username,
+                    password,
+                    device_key,
+                    inherited_key,
+                    backup: None,
+                    key_transfer,
+                };
                 let authority = Authority::Refresh(&handshake, version, ticket.as_ref());
                 operation.wait_for_relay_connection().await;
                 let operation = &mut operation.create_refresh();

@@ -3,15 +3,16 @@
 use std::time::Duration;
 
 use splitpass_crypto::{Element, KeyExchange, SymmetricKey};
+use splitpass_protocol::account_key::KeyAccess;
 use splitpass_protocol::encoding::encode;
 use splitpass_protocol::message::{Purpose, Request, Response};
 use splitpass_protocol::session::derive_session_key;
-use splitpass_protocol::statement::{SessionClaims, Statement};
+use splitpass_protocol::statement::{Certified, SessionClaims, Statement};
 use splitpass_protocol::{Nonce, OPERATOR_COUNT, THRESHOLD};
 
 use super::device::Device;
 use super::exchange::{Event, Exchange, OperatorReply};
-use super::login::{Handshake, Proof, prove_password};
+use super::login::{Goal, Handshake, Proof, prove_password};
 use super::operation::Operation;
 use super::{ClientError, InputError, SessionRequest, Ticket};
 
@@ -20,7 +21,7 @@ use super::{ClientError, InputError, SessionRequest, Ticket};
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Proves the password in `oprf_input` for `request`. Also returns the claims and the session key.
+/// Proves the password in `oprf_input` for `request`. Also returns the token and the session key.
 ///
 /// An application key from `cluster.json` may have been added, replaced or removed since the
 /// client's copy. The login is then repeated with the current one, or refused.
@@ -30,7 +31,8 @@ pub(super) async fn create_session(
     request: &SessionRequest,
     device: &mut Device<'_>,
     ticket: Option<&Ticket>,
-) -> Result<(Proof, SessionClaims, SymmetricKey), ClientError> {
+    key_access: Option<KeyAccess>,
+) -> Result<(Proof, Certified<SessionClaims>, SymmetricKey), ClientError> {
     let mut application_key = match request.select_application_key(&operation.cluster) {
         Err(InputError::UnknownAudience(_)) => fetch_application_key(operation, request).await?,
         result => result?,
@@ -43,17 +45,20 @@ pub(super) async fn create_session(
         let nonce =
             request.nonce.unwrap_or_else(|| Nonce(operation.get_platform().generate_bytes()));
         let purpose = Purpose::Session { audience: request.audience.clone(), nonce, client_key };
-        let proof = prove_password(operation, handshake, purpose, device, ticket).await?;
+        let goal = Goal { purpose, key_access };
+        let (mut proof, _) = prove_password(operation, handshake, goal, device, ticket).await?;
         let used_key = application_key;
         if request.application_key.is_none() {
             application_key = fetch_application_key(operation, request).await?;
         }
         if application_key == used_key {
-            let Statement::Session(claims) = proof.certified.statement.clone() else {
+            let Some(Certified { statement: Statement::Session(claims), signatures }) =
+                proof.certified.take()
+            else {
                 return Err(ClientError::build_wrong_statement_error());
             };
             let session_key = derive_session_key(&shared_secret, &application_key, &claims);
-            return Ok((proof, claims, session_key));
+            return Ok((proof, Certified { statement: claims, signatures }, session_key));
         }
     }
 }

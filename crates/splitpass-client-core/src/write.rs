@@ -5,6 +5,7 @@ mod authorization;
 use std::time::Duration;
 
 use futures::future::try_join;
+use parking_lot::Mutex;
 use splitpass_crypto::{InheritedKey, SigningKey};
 use splitpass_protocol::account::{Credential, WriteKind, WriteValue, is_outdated};
 use splitpass_protocol::message::{Refusal, Request, Response, WriteOutcome, WriteRequest};
@@ -12,6 +13,7 @@ use splitpass_protocol::session::LEASE_DURATION;
 use splitpass_protocol::ticket::TicketError;
 use splitpass_protocol::{AccountId, Epochs, OPERATOR_COUNT};
 
+use self::authorization::begin_login;
 use super::cluster_update::{wait_for_cluster_update, wait_for_profile_confirmation};
 use super::code_backup::CodeBackup;
 use super::credential::{Dealing, DealingParameters};
@@ -21,7 +23,8 @@ use super::device::Device;
 use super::exchange::Exchange;
 use super::export_key::derive_device_key;
 use super::inheritance::Inheritance;
-use super::login::Handshake;
+use super::key_transfer::KeyTransfer;
+use super::login::{Handshake, SuspendedLogin};
 use super::operation::Operation;
 use super::quorum::{collect_votes, collect_votes_until, wait_for_unanimity};
 use super::{
@@ -69,6 +72,10 @@ pub(super) struct Write<'a> {
     pub backup: Option<(&'a CodeBackup, &'a InheritedKey)>,
     /// Present, with the new credential's key, if the value keeps the recovery code.
     pub inheritance: Option<(&'a Inheritance, &'a InheritedKey)>,
+    /// Present if the value has wraps, or would have them for an account with a key.
+    pub key_transfer: Option<&'a KeyTransfer>,
+    /// The login from which the value was built. It gives the first authorization.
+    pub login: Mutex<Option<SuspendedLogin>>,
 }
 
 /// The password to set, with the keys of its credential.
@@ -79,6 +86,7 @@ pub(super) struct NewPassword<'a> {
     /// A change or a refresh may replace it: see [`Inheritance`].
     pub inherited_key: InheritedKey,
     pub backup: Option<&'a CodeBackup>,
+    pub key_transfer: KeyTransfer,
 }
 
 impl<'a> Authority<'a> {
@@ -95,7 +103,8 @@ impl Client {
     ) -> NewPassword<'a> {
         let rng = &mut PlatformRng(&*self.shared.platform);
         let (device_key, inherited_key) = (SigningKey::generate(rng), InheritedKey::generate(rng));
-        NewPassword { username, password, device_key, inherited_key, backup: None }
+        let key_transfer = KeyTransfer::default();
+        NewPassword { username, password, device_key, inherited_key, backup: None, key_transfer }
     }
 
     /// Deals a credential and commits it in a write of `kind`. If the operators have a newer
@@ -103,7 +112,7 @@ impl Client {
     pub(super) async fn set_password(
         &self,
         operation: &mut Operation,
-        NewPassword { username, password, mut device_key, inherited_key, backup }: NewPassword<'_>,
+        NewPassword { username, password, mut device_key, inherited_key, backup, key_transfer }: NewPassword<'_>,
         kind: WriteKind,
         authority: Authority<'_>,
         recovery_code: Option<RecoveryCode>,
@@ -129,6 +138,16 @@ impl Client {
                     try_join(operation.exclude_from_timeout(dealing), check).await?.0
                 }
             };
+            operation.adopt_cluster();
+            let mut login = None;
+            if std::mem::take(&mut is_first_dealing) {
+                if self.is_legacy {
+                    operation.borrow_channels();
+                }
+                let transfers = (inheritance.as_ref(), &key_transfer);
+                login =
+                    Box::pin(begin_login(operation, kind, authority, transfers, device)).await?;
+            }
             let key = inheritance.as_ref().map_or_else(|| inherited_key.clone(), |it| it.get_key());
             device_key = select_kept_key(kind, device).unwrap_or(device_key);
             if kind == WriteKind::Change
@@ -139,8 +158,17 @@ impl Client {
             }
             let credential =
                 dealing.build_credential(username, &device_key, &key, self.get_platform())?;
+            let mut value = build_value(kind, credential, recovery_code.as_ref(), &account);
+            if let Some(update) = key_transfer.build_update(
+                &account,
+                || dealing.derive_export_key(&key),
+                recovery_code.as_ref(),
+                self.get_platform(),
+            )? {
+                value = WriteValue::WithKey(Box::new(value), Box::new(update));
+            }
             let write = Write {
-                value: build_value(kind, credential, recovery_code.as_ref(), &account),
+                value,
                 parameters: Some(dealing.get_parameters()),
                 authority,
                 new_password,
@@ -148,18 +176,18 @@ impl Client {
                 recovery_code: recovery_code.clone(),
                 backup: backup.map(|backup| (backup, &key)),
                 inheritance: inheritance.as_ref().map(|inheritance| (inheritance, &key)),
+                key_transfer: Some(&key_transfer),
+                login: Mutex::new(login),
             };
-            operation.adopt_cluster();
-            if std::mem::take(&mut is_first_dealing) && self.is_legacy {
-                operation.borrow_channels();
-            }
             if let Some(receipt) = write.run(operation, device).await? {
                 if let Some(inheritance) = &inheritance {
                     inheritance.finish().await;
                 }
                 return Ok(receipt);
             }
-            if inheritance.as_ref().is_some_and(|it| !it.has_accepted_key()) {
+            if inheritance.as_ref().is_some_and(|it| !it.has_accepted_key())
+                || key_transfer.is_changed() && !operation.has_failed_try
+            {
                 unsent_dealing = Some(dealing);
             }
         }
@@ -184,6 +212,8 @@ impl Client {
             recovery_code: Some(recovery_code),
             backup: None,
             inheritance: None,
+            key_transfer: None,
+            login: Mutex::default(),
         };
         let operation = &mut Operation::new(self, account);
         loop {
@@ -217,6 +247,8 @@ impl Client {
             recovery_code: None,
             backup: None,
             inheritance: None,
+            key_transfer: None,
+            login: Mutex::default(),
         };
         let receipt = write.run(operation, device).await?;
         Ok(receipt.expect("a tombstone has no credential to outdate"))
@@ -246,7 +278,7 @@ impl Client {
 
 impl Write<'_> {
     /// Authorizes and commits the value. Returns `None`, with nothing committed, if the operators'
-    /// `cluster.json` has outdated its credential, or that needs another inherited or device key.
+    /// `cluster.json` has outdated its credential, or that needs another inherited, device or account key.
     pub async fn run(
         &self,
         operation: &mut Operation,
@@ -275,7 +307,7 @@ impl Write<'_> {
         loop {
             let authorization = self.authorize(operation, device).await?;
             if operation.client.is_legacy
-                && matches!(self.value, WriteValue::Register { .. })
+                && self.value.get_kind() == WriteKind::Register
                 && authorization.statement.instance.version > 1
             {
                 return Err(ClientError::Conflict);
@@ -290,6 +322,7 @@ impl Write<'_> {
                 if is_outdated(&operation.cluster, header.argon2_profile, &header.key_epochs)
                     || self.parameters != Some(DealingParameters::new(&operation.cluster))
                     || self.inheritance.is_some_and(|(it, key)| it.get_key() != *key)
+                    || self.key_transfer.is_some_and(KeyTransfer::is_changed)
                     || select_kept_key(authorization.statement.intent.kind, device)
                         .is_some_and(|key| key.get_public_key() != header.device_key)
                 {
@@ -417,14 +450,12 @@ impl Write<'_> {
         });
         exchange.linger();
 
-        match (result?, &self.value) {
+        match (result?, kind) {
             (WriteOutcome::Committed, _) => {
                 device.record_commit(version, self.device_key.clone());
                 Ok(Some(WriteReceipt { version, recovery_code: self.recovery_code.clone() }))
             }
-            (WriteOutcome::Conflict, WriteValue::Register { .. }) => {
-                Err(ClientError::UsernameTaken)
-            }
+            (WriteOutcome::Conflict, WriteKind::Register) => Err(ClientError::UsernameTaken),
             // The winner voids only earlier tickets. An operator could replay a later one.
             (WriteOutcome::Conflict, _) if kind.is_by_provider() => Ok(None),
             (WriteOutcome::Conflict, _) => Err(ClientError::Conflict),

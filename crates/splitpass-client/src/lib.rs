@@ -31,15 +31,15 @@ pub use connector::count_connection_attempts;
 pub use file_storage::FileStorage;
 pub use platform::{ConnectionMode, NativeOptions, NativePlatform};
 pub use splitpass_client_core::{
-    Carrier, CarrierError, Carriers, Client, ClientConfig, ClientError, DeviceKeys, DeviceState,
-    ErrorCode, ErrorSubcode, InputError, LoginOptions, MAX_PASSWORD_BYTES, MAX_USERNAME_BYTES,
-    Password, PasswordCheck, PasswordPolicy, Platform, PlatformFuture, RecoveryCode,
-    RegisterOptions, RequestError, Session, SessionRequest, Storage, StorageError, ThreadSafe,
-    Ticket, TicketSource, Username, WriteOptions, WriteReceipt,
+    AccountKey, AccountKeyStatus, Carrier, CarrierError, Carriers, Client, ClientConfig,
+    ClientError, DeviceKeys, DeviceState, ErrorCode, ErrorSubcode, InputError, LoginOptions,
+    MAX_PASSWORD_BYTES, MAX_USERNAME_BYTES, Password, PasswordCheck, PasswordPolicy, Platform,
+    PlatformFuture, RecoveryCode, RegisterOptions, RequestError, Session, SessionRequest, Storage,
+    StorageError, ThreadSafe, Ticket, TicketSource, Username, WriteOptions, WriteReceipt,
 };
 pub use splitpass_crypto::{
-    Argon2Profile, CryptoError, Digest, Element, OprfOutput, SigningKey, StretchedOutput,
-    SymmetricKey, Zeroizing,
+    AccountKeyId, Argon2Profile, CryptoError, Digest, Element, OprfOutput, SigningKey,
+    StretchedOutput, SymmetricKey, Zeroizing,
 };
 pub use splitpass_protocol::cluster::{Cluster, ClusterError, NodeAddress};
 pub use splitpass_protocol::encoding::DecodeError;

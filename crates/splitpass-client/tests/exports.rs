@@ -20,6 +20,9 @@ async fn use_client(client: &Client, _: &OperatorIndex) -> Result<(), ClientErro
     let _: Option<SigningKey> = DeviceState::default().device_key;
     let receipt: WriteReceipt = client.register("", "", RegisterOptions::default()).await?;
     let _: Option<Zeroizing<String>> = receipt.recovery_code.map(|code| code.expose_text());
+    let (_, status): (Session, AccountKeyStatus) =
+        client.login_with_account_key("", "", &request, LoginOptions::default()).await?;
+    let _: Option<AccountKeyId> = status.get_key().map(|key: &AccountKey| key.key_id);
     Ok(())
 }
 

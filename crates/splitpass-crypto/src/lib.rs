@@ -9,6 +9,7 @@
 //! - Giving an operator the shares that it has lost: [`ShareRecovery`], [`DealingCommitment`].
 //! - Sealing requests: [`encapsulate_batch`], [`decapsulate_batch`].
 
+mod account_key;
 mod aead;
 mod backend;
 mod channel;
@@ -36,6 +37,7 @@ mod vectors;
 mod wire;
 mod x25519;
 
+pub use account_key::{AccountKeyId, AccountRootKey, WrappedRootKey};
 pub use backend::Backend;
 #[cfg(feature = "fuzzing")]
 pub use backend::differential::compare_backends;

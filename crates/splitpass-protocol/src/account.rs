@@ -1,12 +1,18 @@
 //! Credentials, the writes that install them, and the resulting account state.
 
+use std::io::{self, Read};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_crypto::{Digest, OpaqueRecord, PublicSigningKey, SealedShare, WrappedDeviceKey};
 
+use crate::account_key::KeyUpdate;
 use crate::cluster::Cluster;
 use crate::encoding::hash_with_domain;
 use crate::ticket::Action;
 use crate::{AccountId, OPERATOR_COUNT, Subject};
+
+/// The number of the variant [`WriteValue::WithKey`].
+const WITH_KEY_TAG: u8 = 8;
 
 /// The part of a credential that is the same for all operators.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -71,9 +77,11 @@ pub enum WriteValue {
     },
     /// As [`Self::Delete`], on a ticket alone.
     Erase([u8; 16]),
+    /// Another variant, which gives its kind, and the wraps of the account key that go with it.
+    WithKey(#[borsh(deserialize_with = "read_base_value")] Box<WriteValue>, Box<KeyUpdate>),
 }
 
-/// The variant of a [`WriteValue`].
+/// The variant of a [`WriteValue`], apart from [`WriteValue::WithKey`].
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
@@ -179,6 +187,20 @@ impl WriteKind {
     }
 }
 
+impl WriteIntent {
+    /// Returns the intent that names only `kind`.
+    pub fn defer(kind: WriteKind) -> Self {
+        Self { kind, value_digest: Digest([0; 32]) }
+    }
+
+    /// Returns whether the intent names no value, which a [`crate::message::ValueRequest`] then does.
+    ///
+    /// Release 0.4.1 signs it like any other. No value has its digest, so that authorizes nothing.
+    pub fn is_deferred(&self) -> bool {
+        *self == Self::defer(self.kind)
+    }
+}
+
 impl CredentialHeader {
     /// Returns the credential digest.
     pub fn compute_digest(&self) -> Digest {
@@ -197,6 +219,7 @@ impl WriteValue {
             | Self::ReplaceRecoveryCode { credential, .. }
             | Self::ProviderReset { credential, .. } => Some(credential),
             Self::Delete(_) | Self::Erase(_) => None,
+            Self::WithKey(base, _) => base.get_credential(),
         }
     }
 
@@ -208,12 +231,27 @@ impl WriteValue {
             | Self::ReplaceRecoveryCode { recovery_key, .. }
             | Self::ProviderReset { recovery_key, .. } => Some(recovery_key),
             Self::Change(_) | Self::Refresh(_) | Self::Delete(_) | Self::Erase(_) => None,
+            Self::WithKey(base, _) => base.get_recovery_key(),
+        }
+    }
+
+    /// Returns the wraps of the account key that this value installs.
+    pub fn get_key_update(&self) -> Option<&KeyUpdate> {
+        match self {
+            Self::WithKey(_, update) => Some(update),
+            _ => None,
         }
     }
 
     /// Returns the kind and the digest of this value.
     pub fn compute_intent(&self) -> WriteIntent {
-        let kind = match self {
+        let value_digest = hash_with_domain("splitpass/1/value", self);
+        WriteIntent { kind: self.get_kind(), value_digest }
+    }
+
+    /// Returns the kind of this value.
+    pub fn get_kind(&self) -> WriteKind {
+        match self {
             Self::Register { .. } => WriteKind::Register,
             Self::Change(_) => WriteKind::Change,
             Self::Refresh(_) => WriteKind::Refresh,
@@ -222,7 +260,33 @@ impl WriteValue {
             Self::ReplaceRecoveryCode { .. } => WriteKind::ReplaceRecoveryCode,
             Self::ProviderReset { .. } => WriteKind::ProviderReset,
             Self::Erase(_) => WriteKind::Erase,
-        };
-        WriteIntent { kind, value_digest: hash_with_domain("splitpass/1/value", self) }
+            Self::WithKey(base, _) => base.get_kind(),
+        }
+    }
+}
+
+/// Reads any variant but [`WriteValue::WithKey`], so that no input makes the decoder recurse.
+fn read_base_value(mut reader: &mut dyn Read) -> io::Result<Box<WriteValue>> {
+    match u8::deserialize_reader(&mut reader)? {
+        WITH_KEY_TAG => Err(io::Error::other("a value has two updates of the account key")),
+        tag => Box::deserialize_reader(&mut [tag].chain(reader)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand_chacha::ChaCha8Rng;
+    use rand_core::SeedableRng as _;
+
+    use super::*;
+    use crate::encoding::{decode, encode};
+
+    #[test]
+    fn value_with_two_key_updates_is_not_decoded() {
+        let update: Box<KeyUpdate> =
+            splitpass_fixtures::generate_value(&mut ChaCha8Rng::seed_from_u64(0));
+        let value = WriteValue::WithKey(Box::new(WriteValue::Delete([0; 16])), update.clone());
+        assert_eq!(decode(&encode(&value)), Ok(value.clone()));
+        assert!(decode::<WriteValue>(&encode(&WriteValue::WithKey(value.into(), update))).is_err());
     }
 }

@@ -82,12 +82,20 @@ impl AccountId {
 impl HandshakeId {
     /// Earlier releases draw all bytes at random, and cannot decode a finish with a signature.
     const SIGNATURE_SUFFIX: [u8; 4] = *b"sig5";
+    /// Release 0.4.1 has random bytes before its suffix, and cannot decode a request for the account key.
+    const SUFFIX: [u8; 8] = *b"key8sig5";
 
-    /// Returns this identifier, changed so that [`Self::accepts_signature`] holds.
+    /// Returns this identifier, changed so that [`Self::accepts_signature`] and
+    /// [`Self::accepts_key_access`] hold.
     #[must_use]
-    pub fn mark_for_signature(mut self) -> Self {
-        self.0[12..].copy_from_slice(&Self::SIGNATURE_SUFFIX);
+    pub fn mark_extensions(mut self) -> Self {
+        self.0[8..].copy_from_slice(&Self::SUFFIX);
         self
+    }
+
+    /// Returns whether the handshake's finish may have a [`crate::message::FinishRequest::account_key`].
+    pub fn accepts_key_access(&self) -> bool {
+        self.0.ends_with(&Self::SUFFIX)
     }
 
     /// Returns whether the handshake's finish may have a [`crate::message::FinishRequest::signature`].

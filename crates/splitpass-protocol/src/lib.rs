@@ -4,10 +4,12 @@
 //! specifies the bytes.
 
 pub mod account;
+pub mod account_key;
 pub mod cluster;
 pub mod context;
 pub mod encoding;
 mod epochs;
+mod finish;
 mod identifiers;
 pub mod json;
 pub mod message;

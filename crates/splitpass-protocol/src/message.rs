@@ -1,20 +1,17 @@
 //! Requests from clients to nodes, and their replies.
 
-use std::fmt;
-use std::io::{self, Read, Write};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use splitpass_crypto::{
-    ClientSignature, Digest, Element, Ke1, Ke2, Ke3, Signature, SymmetricKey, WrappedDeviceKey,
-};
+use splitpass_crypto::{ClientSignature, Digest, Element, Ke1, Ke2, Signature};
 
 use crate::account::{WriteIntent, WriteValue};
+use crate::account_key::{KeyAccess, KeyReport};
 use crate::cluster::{AcceptedEpochs, ClusterDocument, UpdatesPage, UpdatesRequest};
-use crate::encoding::{DecodeError, decode, encode, read_extension, write_extension};
+use crate::encoding::DecodeError;
+pub use crate::finish::{FinishPayload, FinishRequest, KeyPayload, ValueRequest, ValueTerms};
 use crate::statement::{Authorization, Certified, OperatorSignature, SessionClaims, Statement};
 use crate::ticket::{TicketError, TicketProof};
-use crate::transport::PriorityToken;
 pub use crate::transport::WriteHalf;
 use crate::{AccountId, AttemptId, Epochs, HandshakeId, Nonce, OPERATOR_COUNT, Timestamp};
 
@@ -91,6 +88,11 @@ pub enum Request {
     GetClusterUpdates(UpdatesRequest),
     /// Answered by [`Response::PeerStatuses`]. Release 0.4.1 refuses it as invalid.
     GetPeerStatuses(AccountId),
+    /// The third round of a write by password. Answered by [`Response::Authorize`].
+    AuthorizeValue(ValueRequest),
+    /// As [`Self::Authorize`], from a client that preserves or creates the account key. Answered by
+    /// [`Response::AuthorizeWithKey`]. Release 0.4.1 refuses it as invalid.
+    AuthorizeWithKey(AuthorizeRequest, KeyAccess),
 }
 
 /// A proof that an attempt has opened the envelope, which needs no handshake to verify.
@@ -114,7 +116,8 @@ pub enum Purpose {
         /// The client's ephemeral public key.
         client_key: Element,
     },
-    /// A write [by password](crate::account::WriteKind::is_by_password).
+    /// A write [by password](crate::account::WriteKind::is_by_password). The intent may be
+    /// [deferred](WriteIntent::is_deferred).
     Write(WriteIntent),
 }
 
@@ -151,25 +154,6 @@ pub enum OwnerProof {
     Recovery(Signature),
     /// By the holder of an `admit` ticket.
     Ticket(TicketProof),
-}
-
-/// The second round of a login.
-#[derive(Clone, PartialEq, Eq)]
-pub struct FinishRequest {
-    /// The account.
-    pub account: AccountId,
-    /// From this operator's [`Evaluation`].
-    pub handshake: HandshakeId,
-    /// The proof of the password.
-    pub ke3: Ke3,
-    /// As in [`PasswordProof`], for the operator to pass on to peers that miss their own `KE3`. Present
-    /// only if [`HandshakeId::accepts_signature`].
-    pub signature: Option<ClientSignature>,
-    /// The expiry of the authorization, for [`Purpose::Write`]. For a session it is optional, and
-    /// can only shorten the token's lifetime.
-    pub expiry: Option<Timestamp>,
-    /// The `change` or `recovery-code` ticket of a [`Purpose::Write`].
-    pub ticket: Option<Box<TicketProof>>,
 }
 
 /// A request to authorize a write that needs no password.
@@ -233,11 +217,11 @@ pub struct Reply {
 pub enum Response {
     /// See [`Request::Start`].
     Start(Box<StartResponse>),
-    /// An encoded [`FinishPayload`], encrypted under the OPAQUE session key.
+    /// An encoded [`FinishPayload`] or [`KeyPayload`], encrypted under the OPAQUE session key.
     Finish(Vec<u8>),
     /// The request needs no answer.
     Done,
-    /// See [`Request::Authorize`].
+    /// See [`Request::Authorize`] and [`Request::AuthorizeValue`].
     Authorize {
         /// The statement.
         authorization: Authorization,
@@ -286,6 +270,15 @@ pub enum Response {
     ClusterUpdates(Option<UpdatesPage>),
     /// One for each operator.
     PeerStatuses([PeerStatus; OPERATOR_COUNT]),
+    /// See [`Request::AuthorizeWithKey`].
+    AuthorizeWithKey {
+        /// The statement.
+        authorization: Authorization,
+        /// The operator's signature over it.
+        signature: OperatorSignature,
+        /// The key under the recovery code, if the account has one and the recovery key has signed.
+        key_report: Option<Box<KeyReport>>,
+    },
 }
 
 /// What a node's heartbeats show about another operator's nodes for an account.
@@ -321,63 +314,6 @@ pub struct Evaluation {
     pub argon2_profile: u8,
     /// The epoch of the operator's 3DH key.
     pub key_epoch: u32,
-}
-
-/// What an operator returns for a valid KE3.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct FinishPayload {
-    /// Built by the operator.
-    pub statement: Statement,
-    /// The operator's signature over `statement`.
-    pub signature: OperatorSignature,
-    /// From the credential header.
-    pub wrapped_device_key: WrappedDeviceKey,
-    /// From the credential header: tells the client whether to refresh.
-    pub key_epochs: [u32; OPERATOR_COUNT],
-    /// Asks that only one in this many logins refresh an outdated credential.
-    pub refresh_interval: u32,
-    /// For the device's next login.
-    pub priority_token: PriorityToken,
-}
-
-/// Omits an absent `signature`, as the encoding does.
-impl fmt::Debug for FinishRequest {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { account, handshake, ke3, signature, expiry, ticket } = self;
-        let mut fields = formatter.debug_struct("FinishRequest");
-        fields.field("account", account).field("handshake", handshake).field("ke3", ke3);
-        if let Some(signature) = signature {
-            fields.field("signature", signature);
-        }
-        fields.field("expiry", expiry).field("ticket", ticket).finish()
-    }
-}
-
-impl BorshSerialize for FinishRequest {
-    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        (self.account, self.handshake, self.ke3).serialize(writer)?;
-        write_extension(writer, &self.signature, &(self.expiry, &self.ticket))
-    }
-}
-
-impl BorshDeserialize for FinishRequest {
-    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let (account, handshake, ke3) = BorshDeserialize::deserialize_reader(reader)?;
-        let (signature, (expiry, ticket)) = read_extension(reader)?;
-        Ok(Self { account, handshake, ke3, signature, expiry, ticket })
-    }
-}
-
-impl FinishPayload {
-    /// Encrypts the payload under the OPAQUE `session_key`, which encrypts nothing else.
-    pub fn encrypt(&self, session_key: &SymmetricKey) -> Vec<u8> {
-        session_key.encrypt_with_nonce(&[0; 24], &[], &encode(self))
-    }
-
-    /// Reverses [`Self::encrypt`].
-    pub fn decrypt(session_key: &SymmetricKey, ciphertext: &[u8]) -> Option<Self> {
-        decode(&session_key.decrypt_with_nonce(&[0; 24], &[], ciphertext).ok()?).ok()
-    }
 }
 
 /// How an instance was decided, relative to the request's value.
@@ -458,7 +394,8 @@ impl Request {
             | Self::RevokeTickets { account, .. } => Some(*account),
             Self::GetSilentOperators(account) | Self::GetPeerStatuses(account) => Some(*account),
             Self::Confirm(certified) => Some(certified.statement.get_account()),
-            Self::Authorize(request) => Some(request.account),
+            Self::Authorize(request) | Self::AuthorizeWithKey(request, _) => Some(request.account),
+            Self::AuthorizeValue(request) => Some(request.account),
             Self::Write(request) => Some(request.authorization.statement.instance.account),
             Self::CheckSession(certified) => Some(certified.statement.account),
             Self::WriteHalf(_)

@@ -235,6 +235,14 @@ impl Statement {
         }
     }
 
+    /// Returns the account version whose password the statement's login has proved.
+    pub fn get_proved_version(&self) -> u64 {
+        match self {
+            Self::Session(claims) => claims.version,
+            Self::Write(authorization) => authorization.instance.version.saturating_sub(1),
+        }
+    }
+
     /// Returns the account that the statement is about.
     pub fn get_account(&self) -> AccountId {
         match self {

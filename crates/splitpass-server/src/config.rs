@@ -28,6 +28,11 @@ pub struct NodeConfig {
     /// How many missing shares neither fail `splitpass status --check` nor raise an alert.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tolerated_missing_shares: Option<u64>,
+    /// Whether accounts may create account keys. Setup sets it for a new cluster. It is off by default
+    /// because release 0.4.1 cannot decode such an account: set it once every node has upgraded.
+    /// See `journal/account-key.md`.
+    #[serde(default)]
+    pub account_keys: bool,
     /// The node's files.
     pub files: FileConfig,
     /// The node's listening addresses.
@@ -168,6 +173,7 @@ impl NodeConfig {
             worker_threads: None,
             cors_origins: Vec::new(),
             tolerated_missing_shares: None,
+            account_keys: false,
             files,
             listen,
             public_certificate: None,

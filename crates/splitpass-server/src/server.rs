@@ -161,6 +161,9 @@ impl Server {
         .map_err(ServerError::for_file(&config.files.data_directory))?;
         audit_log.attach_store(&node);
         node.tolerate_missing_shares(config.tolerated_missing_shares.unwrap_or(0));
+        if config.account_keys {
+            node.enable_account_keys();
+        }
         store.acknowledge_origin()?;
         // The store may hold updates that the pinned file lacks, such as the certificate's root.
         tls.send_replace(Arc::new(credentials.verify(&config, &node.get_cluster())?));

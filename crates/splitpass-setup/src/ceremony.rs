@@ -161,6 +161,8 @@ pub fn finish_setup(
         }
     }
     let enumeration_key = combine_contributions(&cluster, operator, epoch_keys, &contributions)?;
+    // A new cluster has no node of a release without account keys.
+    set_default_account_keys(&directory.join(TEMPLATE_FILE))?;
     pending.complete(&pending.build_keys(&cluster, enumeration_key)?, passphrase)
 }
 
@@ -190,6 +192,16 @@ pub fn rejoin_cluster(
     }
     write_cluster(&directory.join(CLUSTER_FILE), cluster)?;
     pending.complete(&keys, passphrase)
+}
+
+/// Sets `account_keys` in the `node.toml` or the template at `path`, unless that has a value for it.
+pub(crate) fn set_default_account_keys(path: &Path) -> Result<()> {
+    let mut table: toml::Table = parse_file(path, Access::Public, str::parse)?;
+    if let toml::map::Entry::Vacant(entry) = table.entry("account_keys") {
+        entry.insert(true.into());
+        write_file(path, Access::Public, &table.to_string())?;
+    }
+    Ok(())
 }
 
 /// Keeps the nodes' paths and limits, unless step 1 had a template of its own.

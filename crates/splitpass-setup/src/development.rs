@@ -16,8 +16,10 @@ use splitpass_protocol::cluster::{
 use splitpass_protocol::{NodeId, OPERATOR_COUNT, OperatorIndex};
 use splitpass_server::{NodeConfig, initialize_development_directory};
 
+use crate::ceremony::set_default_account_keys;
 use crate::ceremony::{assemble_cluster, contribute_key, finish_setup, generate_keys};
 use crate::directory::CLUSTER_FILE;
+use crate::directory::TEMPLATE_FILE;
 use crate::files::{
     Access, create_empty_directory, create_file, parse_file, read_cluster, write_cluster,
     write_file,
@@ -208,6 +210,20 @@ impl DevelopmentDirectory {
         let mut table = parse_file(&path, Access::Public, str::parse)?;
         merge_tables(&mut table, overrides);
         write_file(&path, Access::Public, &table.to_string())
+    }
+
+    /// Sets `account_keys` for each node and template that lacks a value. All nodes must then run
+    /// this release.
+    pub fn enable_account_keys(&self) -> Result<()> {
+        let cluster = read_cluster(&self.get_cluster_path())?;
+        for operator in OperatorIndex::ALL {
+            let nodes = cluster.get_operator(operator).iter_nodes();
+            (nodes.map(|node| self.get_config_path(operator, node.id)))
+                .chain([self.get_operator_path(operator).join(TEMPLATE_FILE)])
+                .filter(|path| path.exists())
+                .try_for_each(|path| set_default_account_keys(&path))?;
+        }
+        Ok(())
     }
 
     /// Runs `operator upgrade` for all five operators without their nodes, unless the public

@@ -38,6 +38,6 @@ pub use self::store::DiskStore;
 
 /// The version of the files in a data directory. Each one reads the earlier ones as they are: version 2
 /// added damaged ranges, version 3 the status of an invalid share, version 4 the store's owner and its
-/// archived runs, version 5 a record's lineage, version 6 the digest file and further rows, and version 7
-/// the runs and the header of attempts.
-pub const FORMAT_VERSION: u32 = 7;
+/// archived runs, version 5 a record's lineage, version 6 the digest file and further rows, version 7
+/// the runs and the header of attempts, and version 8 the account key.
+pub const FORMAT_VERSION: u32 = 8;

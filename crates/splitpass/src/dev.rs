@@ -63,6 +63,7 @@ pub fn run(arguments: DevArguments) -> Result<()> {
         if directory.upgrade_cluster()? {
             println!("Added the operators' transport keys to cluster.json.");
         }
+        directory.enable_account_keys()?;
     } else {
         directory.create_cluster(&build_options(&arguments)?)?;
         arguments.listen_ip.map(|ip| directory.set_client_ip(ip)).transpose()?;

@@ -5,9 +5,9 @@ use std::fs;
 use std::process::Command;
 
 use serde_json::Value;
-use splitpass_client_core::Username;
+use splitpass_client_core::{RecoveryCode, Username};
 use splitpass_crypto::Share;
-use splitpass_node::records::LoginRecord;
+use splitpass_node::records::{LoginRecord, decode_key_state};
 use splitpass_protocol::store::{Store, Table};
 use splitpass_store::{DiskStore, StoreOptions};
 use splitpass_testkit::{ClusterOptions, CommandOutput, TestCluster, run_command, wait_until};
@@ -24,8 +24,12 @@ fn run_bench(arguments: &str) -> CommandOutput {
 fn create_breached_cluster() -> TestCluster {
     let environment = vec![("SPLITPASS_LOG".to_owned(), "trace".to_owned())];
     let cluster = TestCluster::start_with(ClusterOptions { environment, ..Default::default() });
-    cluster.register("alice", "the first password").assert_result("ok");
+    let output =
+        cluster.run_client(&["register", "alice", "--account-key"], &["the first password"]);
+    let code = output.assert_result("ok").get_string("recovery_code");
+    fs::write(cluster.build_path("recovery-code"), code).unwrap();
     cluster.run_client(&["passwd", "alice"], &["the first password", PASSWORD]).assert_result("ok");
+    cluster.run_client(&["login", "alice", "--account-key"], &[PASSWORD]).assert_result("ok");
     cluster.login("alice", "a mistyped password").assert_result("invalid_credentials");
     for operators in ["1,2,3", "1,4,5"] {
         cluster.login_through(operators, "alice", PASSWORD).assert_result("ok");
@@ -69,9 +73,11 @@ fn no_pair_confirms_the_password_and_three_need_one_argon2_run_per_guess() {
     assert_eq!(lines.len(), 20);
     for pair in &lines[..10] {
         assert!(pair["password"].is_null() && pair["share_count"] == 2, "{pair}");
+        assert_eq!(pair["is_account_key_found"], false);
     }
     for triple in &lines[10..] {
         assert!(triple["password"] == PASSWORD && triple["argon2_run_count"] == 3, "{triple}");
+        assert_eq!(triple["is_account_key_found"], true);
     }
 }
 
@@ -90,6 +96,33 @@ fn a_pair_confirms_the_password_after_each_kind_of_leak() {
         fs::write(&path, contents).unwrap();
         let output = run_audit(&cluster, "--operators 1,2");
         assert_eq!((output.code, output.get_string("password")), (Some(1), PASSWORD.to_owned()));
+        fs::remove_file(path).unwrap();
+    }
+}
+
+#[test]
+fn a_pair_finds_the_account_key_after_a_leak_of_it_or_of_its_wrapping_key() {
+    let cluster = create_breached_cluster();
+    let account = Username::parse("alice").unwrap().derive_account(cluster.read_cluster().get_id());
+    let code = fs::read_to_string(cluster.build_path("recovery-code")).unwrap();
+    let code_key = RecoveryCode::parse(&code).unwrap().derive_wrapping_key(&account);
+    let options = StoreOptions::new(cluster.read_config(1, 1).files.data_directory);
+    let row = DiskStore::open(&options).unwrap().get(Table::Records, &account.0).unwrap().unwrap();
+    let key_box = decode_key_state(&row).unwrap().get_box().unwrap().clone();
+    let associated_data = [account.0, key_box.password_wrap.key_id.0].concat();
+    let cipher_key = code_key.derive("splitpass-v8 account-key-wrap", &[]);
+    let root_key = cipher_key.decrypt(&associated_data, &key_box.code_wrap.0).unwrap();
+    for (name, contents) in [
+        ("leak.log", format!("key={}", hex::encode(code_key.expose_secret())).into_bytes()),
+        ("leak.bin", root_key.to_vec()),
+    ] {
+        let path = cluster.get_operator_path(1).join(name);
+        fs::write(&path, contents).unwrap();
+        let output = run_audit(&cluster, "--operators 1,2");
+        assert_eq!(
+            (output.code, &output.parse_json()["is_account_key_found"]),
+            (Some(1), &true.into())
+        );
         fs::remove_file(path).unwrap();
     }
 }

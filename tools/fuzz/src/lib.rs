@@ -20,7 +20,7 @@ use splitpass_protocol::cluster::{
     parse_relay_key,
 };
 use splitpass_protocol::encoding::{decode, encode};
-use splitpass_protocol::message::{FinishPayload, Refusal, Reply, Request};
+use splitpass_protocol::message::{FinishPayload, KeyPayload, Refusal, Reply, Request};
 use splitpass_protocol::session::Token;
 use splitpass_protocol::store::{Table, WriteBatch};
 use splitpass_protocol::ticket::Action;
@@ -123,6 +123,7 @@ macro_rules! define_message_target {
 define_message_target!(
     Reply,
     FinishPayload,
+    KeyPayload,
     Result<login::PeerResponse, Refusal>,
     Result<paxos::PeerResponse, Refusal>,
     Result<repair::PeerResponse, Refusal>,

@@ -89,7 +89,8 @@ fn start_simulation() -> Simulation {
     let simulation = Simulation::new(0);
     simulation.block_on(async {
         let client = simulation.create_client();
-        client.register(USERNAME, PASSWORD, Default::default()).await.expect("the cluster works");
+        let registration = client.register_with_account_key(USERNAME, PASSWORD, Default::default());
+        registration.await.expect("the cluster works");
         client.login(USERNAME, "wrong", &SessionRequest::default(), Default::default()).await.ok();
         simulation.sleep(Duration::from_secs(1)).await;
     });

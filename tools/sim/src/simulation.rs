@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -40,6 +41,8 @@ pub struct Simulation {
     pub network: Arc<Network>,
     /// The private key of the default application.
     pub application_key: ExchangeKey,
+    /// The `account_keys` of each node that starts from now on. Default: `true`.
+    pub has_account_keys: AtomicBool,
     seed: u64,
     table_scale: TableScale,
     setup: Mutex<GeneratedCluster>,
@@ -88,6 +91,7 @@ impl Simulation {
             network: Network::new(&scheduler),
             scheduler,
             application_key,
+            has_account_keys: true.into(),
             seed,
             table_scale,
             setup: Mutex::new(setup.expect("the settings are valid")),
@@ -332,7 +336,11 @@ impl Simulation {
             store: self.get_disk(name),
             environment: driver,
         };
-        let process = Some((process_id, Node::start(parameters).expect("the disk works")));
+        let node = Node::start(parameters).expect("the disk works");
+        if self.has_account_keys.load(Ordering::Relaxed) {
+            node.enable_account_keys();
+        }
+        let process = Some((process_id, node));
         self.network.set_listener(name, process.clone());
         self.access_machine(name, |machine| {
             (machine.process, machine.start_position) =

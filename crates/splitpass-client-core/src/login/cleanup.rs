@@ -10,6 +10,7 @@ use splitpass_protocol::statement::{Certified, Statement};
 use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::transport::PriorityToken;
 
+use super::deferred_write::SuspendedLogin;
 use super::handshake::ElementOrigin;
 use super::pending_proofs::{deliver_proofs, save_proofs};
 use super::state::Stage;
@@ -32,6 +33,8 @@ pub(super) struct Outcome {
     pub has_all_answers: bool,
     /// Whether the login has only completed an earlier attempt, and `result` means nothing.
     pub needs_own_element: bool,
+    /// Present if `result` is a proof without a certificate. Its cleanup has not started.
+    pub suspended: Option<SuspendedLogin>,
 }
 
 /// Moves an unfinished login to the background when it is dropped.
@@ -81,15 +84,20 @@ impl Login {
         Some(async move { save_proofs(&operation, &[pending]).await })
     }
 
-    async fn conclude(mut self, result: Result<Proof, ClientError>) -> Outcome {
+    pub(super) async fn conclude(mut self, result: Result<Proof, ClientError>) -> Outcome {
         self.outage_query = None;
-        let outcome = Outcome {
+        let mut outcome = Outcome {
             operation: self.exchange.operation.clone(),
             priority_token: self.find_priority_token().cloned(),
             has_all_answers: self.state.has_all_answers(),
             needs_own_element: self.needs_own_element(),
+            suspended: None,
             result,
         };
+        if outcome.result.as_ref().is_ok_and(|proof| proof.certified.is_none()) {
+            outcome.suspended = Some(SuspendedLogin::new(self));
+            return outcome;
+        }
         if let Err(error) = &outcome.result {
             self.offer_attempt(error);
             // A command exits with its result.
@@ -97,7 +105,7 @@ impl Login {
                 task.await;
             }
         }
-        let certified = outcome.result.as_ref().ok().map(|proof| proof.certified.clone());
+        let certified = outcome.result.as_ref().ok().and_then(|proof| proof.certified.clone());
         outcome.operation.client.spawn(self.clean_up(certified));
         outcome
     }

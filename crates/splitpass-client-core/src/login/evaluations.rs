@@ -3,14 +3,18 @@
 use super::decision::REPETITION_TIMEOUT;
 use super::handshake::{MIN_TIME_AFTER_SEARCH, SearchResult};
 use super::state::{Rejection, Stage};
-use super::{Login, Step};
-use crate::ClientError;
+use super::{FinishStep, Login, Step};
 use crate::operation::Operation;
+use crate::{ClientError, Ticket};
 use splitpass_crypto::{ClientSession, ClientSignature};
+use splitpass_protocol::Timestamp;
+use splitpass_protocol::account::WriteIntent;
+use splitpass_protocol::account_key::KeyAccess;
 use splitpass_protocol::context::build_password_proof_input;
 use splitpass_protocol::encoding::encode;
-use splitpass_protocol::message::{FinishRequest, Purpose, Request};
+use splitpass_protocol::message::{FinishRequest, Request};
 use splitpass_protocol::subsets::OperatorSet;
+use splitpass_protocol::ticket::TicketProof;
 
 impl Login {
     /// Finishes late evaluations of the opened envelope, and searches among the others.
@@ -88,31 +92,55 @@ impl Login {
         Some(*self.signature.get_or_insert_with(sign))
     }
 
+    /// Returns the expiry to propose for `intent`, and the ticket's proof for both.
+    pub(super) fn select_write_terms(
+        &mut self,
+        intent: &WriteIntent,
+    ) -> (Timestamp, Option<Box<TicketProof>>) {
+        let operation @ Operation { cluster, account, .. } = &self.exchange.operation;
+        let expiry = *self.expiry.insert(operation.select_expiry(self.expiry));
+        let build_proof =
+            |it: &Ticket| it.build_write_proof(cluster.get_id(), account, intent, expiry);
+        (expiry, self.ticket.as_deref().map(build_proof).map(Box::new))
+    }
+
     /// Sends `KE3` to each of `operators` whose element of `sessions` is present.
     fn send_finish(&mut self, operators: OperatorSet, sessions: Vec<Option<ClientSession>>) {
-        let mut ticket = None;
-        if let Purpose::Write(intent) = &self.purpose {
-            let operation @ Operation { cluster, account, .. } = &self.exchange.operation;
-            let expiry = *self.expiry.insert(operation.select_expiry(self.expiry));
-            ticket = (self.ticket.as_ref())
-                .map(|it| it.build_write_proof(cluster.get_id(), account, intent, expiry));
-        }
         let signature = self.sign_attempt();
         for (operator, session) in operators.iter().zip(sessions) {
             if let Some(ClientSession { ke3, session_key }) = session
                 && let Some(Stage::Evaluated(candidate)) =
                     self.state.get_operator_mut(operator).set_stage(Stage::Finished)
             {
-                let request = Request::Finish(FinishRequest {
-                    account: self.exchange.operation.account,
-                    handshake: candidate.evaluation.handshake,
+                let (handshake, is_deferred) =
+                    (candidate.evaluation.handshake, candidate.is_deferred);
+                // A node of release 0.4.1 holds no key, and must refuse to create one.
+                let account_key = (self.key_access).filter(|access| {
+                    handshake.accepts_key_access() || *access == KeyAccess::Create
+                });
+                let (expiry, ticket) = match self.get_intent(is_deferred) {
+                    None => (self.expiry, None),
+                    Some(_) if is_deferred && account_key.is_some() => (None, None),
+                    Some(intent) => {
+                        let (expiry, ticket) = self.select_write_terms(&intent);
+                        (Some(expiry), ticket)
+                    }
+                };
+                let account = self.exchange.operation.account;
+                let request = FinishRequest {
+                    account,
+                    handshake,
                     ke3,
                     signature,
-                    expiry: self.expiry,
-                    ticket: ticket.map(Box::new),
-                });
-                self.exchange.send(operator, &encode(&request));
-                self.steps.push(Some(Step::Finish(session_key)));
+                    expiry,
+                    account_key,
+                    ticket,
+                };
+                self.exchange.send(operator, &encode(&Request::Finish(request)));
+                let export_key =
+                    account_key.and(self.opened.as_ref()).map(|it| it.0.get_export_key());
+                let step = FinishStep { handshake, session_key, is_deferred, export_key };
+                self.steps.push(Some(Step::Finish(step)));
             }
         }
     }

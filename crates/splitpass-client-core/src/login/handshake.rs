@@ -49,6 +49,8 @@ pub(super) struct Candidate {
     pub operator: OperatorIndex,
     pub evaluation: Evaluation,
     pub context: Vec<u8>,
+    /// Whether the start had a deferred intent.
+    pub is_deferred: bool,
 }
 
 /// The result of a search. Nothing but [`Self::Opened`] depends on the password.

@@ -5,6 +5,7 @@
 
 mod cleanup;
 mod decision;
+mod deferred_write;
 mod evaluations;
 mod handshake;
 mod older_keys;
@@ -24,6 +25,7 @@ use futures::channel::oneshot;
 use splitpass_crypto::{
     ClientSignature, Digest, OpenedEnvelope, SigningKey, SymmetricKey, WrappedDeviceKey,
 };
+use splitpass_protocol::account_key::KeyAccess;
 use splitpass_protocol::context::build_owner_proof_input;
 use splitpass_protocol::encoding::encode;
 use splitpass_protocol::message::{OwnerProof, Purpose, Request, StartRequest};
@@ -31,18 +33,24 @@ use splitpass_protocol::statement::{Certified, Statement};
 use splitpass_protocol::subsets::{OperatorSet, select_by_rank};
 use splitpass_protocol::ticket::Action as TicketAction;
 use splitpass_protocol::transport::PriorityToken;
-use splitpass_protocol::{AttemptId, OPERATOR_COUNT, OperatorIndex, THRESHOLD, Timestamp};
+use splitpass_protocol::{
+    AttemptId, HandshakeId, OPERATOR_COUNT, OperatorIndex, THRESHOLD, Timestamp,
+};
 
+use self::cleanup::Outcome;
 use self::decision::{
     Action, KeyChange, Retry, SLOW_REPLY_DELAY, Verdict, find_awaited_operator,
     get_connection_time, select_action,
 };
+use self::deferred_write::DeferredReply;
+pub(super) use self::deferred_write::SuspendedLogin;
 use self::handshake::ElementOrigin;
 pub(super) use self::handshake::Handshake;
 use self::older_keys::{split_keys, try_older_keys};
 use self::outage::OutageQuery;
 use self::pending_proofs::deliver_proofs;
 use self::state::{Context, Phase, Stage, State};
+use super::account_key::OpenedReport;
 use super::delivery::{ConnectionPolicy, Scheduler};
 use super::device::Device;
 use super::exchange::{Event, Exchange};
@@ -50,24 +58,48 @@ use super::operation::Operation;
 use super::quorum::{SignatureCollector, TicketRefusals};
 use super::{Carrier, ClientError, DeviceState, PlatformFuture, Ticket};
 
+/// What a login asks of the operators.
+#[derive(Clone)]
+pub(super) struct Goal {
+    pub purpose: Purpose,
+    /// Present to get the account key's report. A deferred intent needs it.
+    pub key_access: Option<KeyAccess>,
+}
+
 /// What three operators returned for the password.
 pub(super) struct Proof {
-    pub certified: Certified<Statement>,
+    /// `None` for a deferred intent.
+    pub certified: Option<Certified<Statement>>,
+    /// The account version whose password was proved.
+    pub version: u64,
     /// The key epochs that the credential is sealed to.
     pub key_epochs: [u32; OPERATOR_COUNT],
     pub argon2_profile: u8,
     /// The lowest of the signers' values, so that two operators cannot prevent refreshes. Not zero.
     pub refresh_interval: u32,
     pub wrapped_device_key: WrappedDeviceKey,
+    pub key_report: Option<Box<OpenedReport>>,
     pub handshake: Handshake,
     pub envelope: OpenedEnvelope,
 }
 
 /// The request that a reply belongs to.
 enum Step {
-    Start(Context),
-    /// Holds the OPAQUE session key.
-    Finish(SymmetricKey),
+    /// Also holds whether its intent was deferred.
+    Start(Context, bool),
+    Finish(FinishStep),
+    /// Holds what the operator's answer to the finish has said.
+    Value(CredentialDetails),
+}
+
+struct FinishStep {
+    handshake: HandshakeId,
+    /// The OPAQUE session key.
+    session_key: SymmetricKey,
+    is_deferred: bool,
+    /// Present if the request asked for the account key. It is that of this handshake's envelope,
+    /// because a later search may open the envelope of another version.
+    export_key: Option<SymmetricKey>,
 }
 
 /// Performs the actions that [`select_action`] returns, and records their results in `state`.
@@ -79,6 +111,9 @@ struct Login {
     handshake: Handshake,
     attempt: AttemptId,
     purpose: Purpose,
+    key_access: Option<KeyAccess>,
+    /// The answers to deferred finishes that no value has followed yet, at most one per operator.
+    deferred_replies: Vec<DeferredReply>,
     /// The private halves of [`State::owner_keys`].
     owner_keys: Vec<(SigningKey, OwnerKeyKind)>,
     /// The ticket of a write.
@@ -106,22 +141,28 @@ enum OwnerKeyKind {
     Ticket(Box<Ticket>),
 }
 
-type CredentialDetails = (WrappedDeviceKey, [u32; OPERATOR_COUNT]);
+/// The unsigned part of a finish's answer, on which three operators must agree too.
+#[derive(Clone, PartialEq)]
+struct CredentialDetails {
+    wrapped_device_key: WrappedDeviceKey,
+    key_epochs: [u32; OPERATOR_COUNT],
+    key_report: Option<Box<OpenedReport>>,
+}
 
 /// Proves the password in `handshake`. The attempt's cleanup continues in the background, also if
-/// the future is dropped.
+/// the future is dropped. For a deferred intent, the login is returned and continues when it is resumed.
 pub(super) async fn prove_password(
     operation: &mut Operation,
     handshake: Handshake,
-    purpose: Purpose,
+    goal: Goal,
     device: &mut Device<'_>,
     ticket: Option<&Ticket>,
-) -> Result<Proof, ClientError> {
+) -> Result<(Proof, Option<SuspendedLogin>), ClientError> {
     operation.priority_token.clone_from(&device.get_state().priority_token);
     deliver_proofs(operation, true).await;
     let mut outcome = loop {
         let state = device.get_state();
-        let login = Login::new(operation.clone(), &handshake, purpose.clone(), state, ticket);
+        let login = Login::new(operation.clone(), &handshake, goal.clone(), state, ticket);
         let outcome = login.run_to_completion().await;
         operation.clone_from(&outcome.operation);
         let is_throttled = matches!(outcome.result, Err(ClientError::Throttled { .. }))
@@ -135,16 +176,26 @@ pub(super) async fn prove_password(
     };
     let state = device.get_state();
     if matches!(outcome.result, Err(ClientError::Throttled { .. })) {
-        let retry = try_older_keys(operation, &handshake, &purpose, state, ticket);
+        let retry = try_older_keys(operation, &handshake, &goal, state, ticket);
         outcome = Box::pin(retry).await.unwrap_or(outcome);
     }
+    record_outcome(operation, outcome, device)
+}
+
+/// Updates the device's state with the result of a login.
+fn record_outcome(
+    operation: &Operation,
+    outcome: Outcome,
+    device: &mut Device<'_>,
+) -> Result<(Proof, Option<SuspendedLogin>), ClientError> {
+    let state = device.get_state();
     match &outcome.result {
         Ok(proof) => {
             operation.save_clock_correction();
             state.failed_on_partial_answers = false;
             state.priority_token = outcome.priority_token.or(state.priority_token.take());
             if let Some(device_key) = proof.unwrap_device_key() {
-                device.record_current_key(proof.get_version(), Some(device_key));
+                device.record_current_key(proof.version, Some(device_key));
             }
         }
         Err(ClientError::InvalidCredentials) => {
@@ -152,18 +203,10 @@ pub(super) async fn prove_password(
         }
         _ => {}
     }
-    outcome.result
+    Ok((outcome.result?, outcome.suspended))
 }
 
 impl Proof {
-    /// Returns the account version whose password was proved.
-    pub fn get_version(&self) -> u64 {
-        match &self.certified.statement {
-            Statement::Session(claims) => claims.version,
-            Statement::Write(authorization) => authorization.instance.version.saturating_sub(1),
-        }
-    }
-
     /// Returns `None` if the credential's author wrapped no key under its export key.
     pub fn unwrap_device_key(&self) -> Option<SigningKey> {
         let export_key = self.envelope.get_export_key();
@@ -175,7 +218,7 @@ impl Login {
     fn new(
         operation: Operation,
         handshake: &Handshake,
-        purpose: Purpose,
+        Goal { purpose, key_access }: Goal,
         device: &DeviceState,
         ticket: Option<&Ticket>,
     ) -> Self {
@@ -214,6 +257,8 @@ impl Login {
                 &blinded_element,
             ),
             purpose,
+            key_access,
+            deferred_replies: Vec::new(),
             owner_keys,
             ticket,
             ticket_refusals: TicketRefusals::default(),
@@ -233,12 +278,15 @@ impl Login {
 
     /// Ends as at a timeout once the sender of `cancellation` is dropped.
     async fn run(&mut self, mut cancellation: oneshot::Receiver<()>) -> Result<Proof, ClientError> {
-        // With fewer than three operators to contact, a start would only use up the guess limit.
-        self.exchange.check_permanent_failures()?;
-        if let Purpose::Write(intent) = &self.purpose {
-            self.exchange.expect_write(intent.kind);
+        let is_resumed = !self.steps.is_empty();
+        if !is_resumed {
+            // With fewer than three operators to contact, a start would only use up the guess limit.
+            self.exchange.check_permanent_failures()?;
+            if let Purpose::Write(intent) = &self.purpose {
+                self.exchange.expect_write(intent.kind);
+            }
+            self.send_start(self.state.contacted, None);
         }
-        self.send_start(self.state.contacted, None);
         loop {
             if let Some(reply) = self.exchange.pop_reply() {
                 self.handle_replies(reply);
@@ -247,6 +295,9 @@ impl Login {
                 return Ok(proof);
             }
             self.ticket_refusals.check_count()?;
+            if is_resumed {
+                self.send_values();
+            }
             self.update_state();
             if cancellation.try_recv().is_err() {
                 return Err(self.build_error(Verdict::Unavailable));
@@ -462,7 +513,7 @@ impl Login {
         }));
         for operator in operators.iter() {
             self.exchange.send(operator, &request);
-            self.steps.push(Some(Step::Start(context)));
+            self.steps.push(Some(Step::Start(context, self.is_deferred())));
         }
     }
 

@@ -5,11 +5,10 @@
 use std::sync::Arc;
 
 use splitpass_crypto::SigningKey;
-use splitpass_protocol::message::Purpose;
 use splitpass_protocol::ticket::Action;
 
 use super::cleanup::Outcome;
-use super::{Handshake, Login};
+use super::{Goal, Handshake, Login};
 use crate::operation::Operation;
 use crate::{ClientError, DeviceState, Ticket};
 
@@ -30,7 +29,7 @@ pub(super) fn split_keys(device: &DeviceState) -> (Vec<SigningKey>, Vec<SigningK
 pub(super) async fn try_older_keys(
     operation: &mut Operation,
     handshake: &Handshake,
-    purpose: &Purpose,
+    goal: &Goal,
     device: &DeviceState,
     ticket: Option<&Ticket>,
 ) -> Option<Outcome> {
@@ -48,7 +47,7 @@ pub(super) async fn try_older_keys(
         };
         // A node prefers only the first attempt of a channel.
         operation.channels = Arc::default();
-        let login = Login::new(operation.clone(), handshake, purpose.clone(), &state, ticket);
+        let login = Login::new(operation.clone(), handshake, goal.clone(), &state, ticket);
         let outcome = login.run_to_completion().await;
         operation.clone_from(&outcome.operation);
         match outcome.result {

@@ -1,14 +1,18 @@
 //! Records the operators' replies to starts and finishes.
 
 use super::decision::is_limit_full;
+use super::deferred_write::DeferredReply;
 use super::handshake::Candidate;
 use super::state::{Context, Reply, Stage};
-use super::{Login, Proof, Step};
+use super::{CredentialDetails, FinishStep, Login, Proof, Step};
+use crate::account_key::OpenedReport;
 use crate::exchange::OperatorReply;
 use crate::operation::Failure;
-use splitpass_crypto::SymmetricKey;
 use splitpass_protocol::context::build_opaque_context;
-use splitpass_protocol::message::{FinishPayload, Refusal, Response, StartResponse};
+use splitpass_protocol::message::{
+    FinishPayload, KeyPayload, Purpose, Refusal, Response, StartResponse,
+};
+use splitpass_protocol::statement::{Certified, Statement};
 use splitpass_protocol::transport::PriorityToken;
 use splitpass_protocol::{OperatorIndex, THRESHOLD};
 
@@ -18,14 +22,21 @@ impl Login {
         let mut next = Some(first);
         while let Some(OperatorReply { operator, index, result }) = next {
             let step = self.steps[index].take().expect("a request has at most one reply");
-            let is_outdated = matches!(step, Step::Start(context) if context != self.state.context);
+            let is_outdated =
+                matches!(step, Step::Start(context, _) if context != self.state.context);
             let outcome = match (step, result) {
-                (Step::Start(context), Ok(Response::Start(response))) => {
-                    let result = self.handle_start_response(operator, context, *response);
+                (Step::Start(context, is_deferred), Ok(Response::Start(response))) => {
+                    let result =
+                        self.handle_start_response(operator, context, is_deferred, *response);
                     result.map(|()| Reply::Accepted)
                 }
-                (Step::Finish(session_key), Ok(Response::Finish(ciphertext))) => {
-                    let result = self.handle_finish_response(operator, &session_key, &ciphertext);
+                (Step::Finish(step), Ok(Response::Finish(ciphertext))) => {
+                    let result = self.handle_finish_response(operator, step, &ciphertext);
+                    result.map(|()| Reply::Accepted)
+                }
+                (Step::Value(details), Ok(Response::Authorize { authorization, signature })) => {
+                    let statement = Statement::Write(authorization);
+                    let result = self.payloads.insert(operator, statement, details, signature);
                     result.map(|()| Reply::Accepted)
                 }
                 (_, Ok(_)) => Err("does not answer the request"),
@@ -79,6 +90,7 @@ impl Login {
         &mut self,
         operator: OperatorIndex,
         context: Context,
+        is_deferred: bool,
         StartResponse { version_tag, epochs, evaluation }: StartResponse,
     ) -> Result<(), &'static str> {
         let state = self.state.get_operator_mut(operator);
@@ -104,9 +116,10 @@ impl Login {
         }
         let candidate = evaluation.map(|evaluation| {
             let (account, timestamp) = (&operation.account, context.timestamp);
-            let context =
-                build_opaque_context(account, &self.purpose, timestamp, &epochs, operator);
-            Candidate { operator, evaluation, context }
+            let write_purpose = self.get_intent(is_deferred).map(Purpose::Write);
+            let purpose = write_purpose.as_ref().unwrap_or(&self.purpose);
+            let context = build_opaque_context(account, purpose, timestamp, &epochs, operator);
+            Candidate { operator, evaluation, context, is_deferred }
         });
         self.state.record_answer(operator, (version_tag, epochs), candidate);
         Ok(())
@@ -115,16 +128,30 @@ impl Login {
     fn handle_finish_response(
         &mut self,
         operator: OperatorIndex,
-        session_key: &SymmetricKey,
+        FinishStep { handshake, session_key, is_deferred, export_key }: FinishStep,
         ciphertext: &[u8],
     ) -> Result<(), &'static str> {
-        let payload = FinishPayload::decrypt(session_key, ciphertext).ok_or("does not decrypt")?;
+        let payload = match export_key {
+            Some(_) => KeyPayload::decrypt(&session_key, ciphertext),
+            None => FinishPayload::decrypt(&session_key, ciphertext).map(KeyPayload::from),
+        };
+        let payload = payload.ok_or("does not decrypt")?;
         let state = self.state.get_operator_mut(operator);
         (state.may_hold_capacity, state.has_finished) = (false, true);
         self.refresh_interval = self.refresh_interval.min(payload.refresh_interval.max(1));
         self.priority_tokens[operator.to_offset()] = Some(payload.priority_token);
-        let details = (payload.wrapped_device_key, payload.key_epochs);
-        self.payloads.insert(operator, payload.statement, details, payload.signature)
+        let KeyPayload { version, wrapped_device_key, key_epochs, key_report, .. } = payload;
+        let account = &self.exchange.operation.account;
+        let key_report = (key_report.zip(export_key.as_ref()))
+            .map(|(report, export_key)| OpenedReport::open(report, export_key, account));
+        let details = CredentialDetails { wrapped_device_key, key_epochs, key_report };
+        if is_deferred {
+            let session = export_key.map(|_| (handshake, session_key));
+            self.record_deferred_reply(DeferredReply { operator, version, details, session });
+            return Ok(());
+        }
+        let (statement, signature) = payload.signed_statement.ok_or("has no signature")?;
+        self.payloads.insert(operator, statement, details, signature)
     }
 
     /// Returns the token that three operators issued. Fewer could hand out a useless one.
@@ -134,16 +161,29 @@ impl Login {
     }
 
     pub(super) fn take_proof(&mut self) -> Option<Proof> {
-        let (certified, (wrapped_device_key, key_epochs)) =
-            self.payloads.find_quorum(&mut self.exchange)?;
+        if self.is_deferred() {
+            return self.find_deferred_proof();
+        }
+        let (certified, details) = self.payloads.find_quorum(&mut self.exchange)?;
+        let version = certified.statement.get_proved_version();
+        self.build_proof(Some(certified), version, details)
+    }
+
+    pub(super) fn build_proof(
+        &self,
+        certified: Option<Certified<Statement>>,
+        version: u64,
+        CredentialDetails { wrapped_device_key, key_epochs, key_report }: CredentialDetails,
+    ) -> Option<Proof> {
         let (envelope, argon2_profile) = self.opened.clone()?;
-        let refresh_interval = self.refresh_interval;
         Some(Proof {
             certified,
+            version,
             key_epochs,
             argon2_profile,
-            refresh_interval,
+            refresh_interval: self.refresh_interval,
             wrapped_device_key,
+            key_report,
             handshake: self.handshake.clone_without_seed(),
             envelope,
         })

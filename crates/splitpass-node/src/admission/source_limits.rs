@@ -164,7 +164,10 @@ impl SourceLimits {
             Request::CheckSession(_) => {
                 (&budgets.session_checks, "session_checks", config.session_checks_per_second)
             }
-            Request::Start(_) | Request::Reserve(_) | Request::Authorize(_) => {
+            Request::Start(_)
+            | Request::Reserve(_)
+            | Request::Authorize(_)
+            | Request::AuthorizeWithKey(..) => {
                 (&budgets.starts, "starts", config.starts_per_second)
             }
             _ => (&budgets.requests, "requests", config.requests_per_second),

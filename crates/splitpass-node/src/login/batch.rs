@@ -51,7 +51,7 @@ struct Batch<T> {
     starts: Vec<(T, Box<Start>, RecordedAttempt)>,
     /// One for each of `starts`.
     jobs: Vec<StartJob>,
-    finishes: Vec<(T, ProvedLogin, Result<Statement, Refusal>)>,
+    finishes: Vec<(T, ProvedLogin, Result<Option<Statement>, Refusal>)>,
     /// The position that the answers to `starts` and `finishes` depend on.
     position: LogPosition,
     /// The results of all other requests.
@@ -62,7 +62,7 @@ struct Batch<T> {
 struct Answers<T> {
     context: Arc<Context>,
     starts: Vec<(T, Box<Start>, RecordedAttempt, StartOutput)>,
-    finishes: Vec<(T, ProvedLogin, Result<SignedStatement, Refusal>)>,
+    finishes: Vec<(T, ProvedLogin, Result<Option<SignedStatement>, Refusal>)>,
 }
 
 /// Serves `rounds`. Each tag appears in one of the results, and normally all appear in the same.
@@ -203,13 +203,16 @@ impl<T: Send + 'static> Batch<T> {
             }
         }
 
-        let statements = self.finishes.iter().filter_map(|(.., statement)| statement.as_ref().ok());
+        let statements =
+            self.finishes.iter().filter_map(|(.., statement)| statement.as_ref().ok()?.as_ref());
         let mut signatures =
             sign_statements(&context.node, &context.cluster, statements).into_iter();
         let mut add_signature =
             |statement| (statement, signatures.next().expect("each statement has a signature"));
         let finishes = (self.finishes.into_iter())
-            .map(|(tag, login, statement)| (tag, login, statement.map(&mut add_signature)))
+            .map(|(tag, login, statement)| {
+                (tag, login, statement.map(|it| it.map(&mut add_signature)))
+            })
             .collect();
 
         self.results.push(Answers { context, starts, finishes }.release_after(durability).boxed());

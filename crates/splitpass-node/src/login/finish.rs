@@ -2,19 +2,22 @@
 //! [`super::batch`] calls the steps.
 
 use splitpass_crypto::{Digest, ServerHandshake, SymmetricKey, WrappedDeviceKey};
-use splitpass_protocol::account::{Instance, WriteIntent, is_outdated};
+use splitpass_protocol::account::{Instance, WriteIntent, WriteKind, is_outdated};
+use splitpass_protocol::account_key::KeyReport;
 use splitpass_protocol::message::{
-    FinishPayload, FinishRequest, MAX_AUTHORIZATION_LIFETIME, Purpose, Refusal, Response,
+    FinishPayload, FinishRequest, KeyPayload, MAX_AUTHORIZATION_LIFETIME, Purpose, Refusal,
+    Response,
 };
 use splitpass_protocol::statement::{Authorization, OperatorSignature, SessionClaims, Statement};
-use splitpass_protocol::{AccountId, Epochs, OPERATOR_COUNT, Subject, Timestamp};
+use splitpass_protocol::ticket::TicketProof;
+use splitpass_protocol::{AccountId, Epochs, HandshakeId, OPERATOR_COUNT, Subject, Timestamp};
 
 use super::attempts::EntryKey;
 use super::batch::Context;
 use super::start::check_freshness;
-use super::{confirmation, credential, refresh};
+use super::{confirmation, credential, deferred_write, refresh};
 use crate::Node;
-use crate::records::{History, LoginRecord};
+use crate::records::{History, KeyState, LoginRecord, build_outdated_client_refusal};
 use crate::tickets::WriteTerms;
 
 /// What a node keeps between the two rounds.
@@ -47,8 +50,12 @@ pub(super) type SignedStatement = (Statement, OperatorSignature);
 
 /// A login whose password was correct, and whose attempt is removed from the log.
 pub(super) struct ProvedLogin {
+    id: HandshakeId,
     handshake: Box<Handshake>,
     session_key: SymmetricKey,
+    /// Whether the answer is a [`KeyPayload`].
+    has_key_access: bool,
+    key_report: Option<Box<KeyReport>>,
 }
 
 impl AccountFields {
@@ -65,12 +72,12 @@ impl AccountFields {
 }
 
 impl ProvedLogin {
-    /// Verifies `KE3` and removes the attempt. Also returns the statement to sign, or a refusal that
-    /// must wait for the log as well.
+    /// Verifies `KE3` and removes the attempt. Also returns the statement to sign, which a deferred
+    /// write lacks, or a refusal that must wait for the log as well.
     pub(super) fn confirm(
         context: &Context,
         request: &FinishRequest,
-    ) -> Result<(Self, Result<Statement, Refusal>), Refusal> {
+    ) -> Result<(Self, Result<Option<Statement>, Refusal>), Refusal> {
         let Context { node, limits, .. } = context;
         // `KE3` is verified first, so that only a holder of the password learns the account's state.
         let (mut handshake, session_key) = take_handshake(node, request)?;
@@ -90,34 +97,53 @@ impl ProvedLogin {
             limits,
         )?;
         guard.check_epochs(Some(handshake.epochs))?;
+        let has_key_access = request.account_key.is_some();
+        let sets_credential =
+            matches!(handshake.purpose, Purpose::Write(intent) if intent.kind != WriteKind::Delete);
+        let key_state = match has_key_access || sets_credential {
+            true => KeyState::read(node, &account)?,
+            false => None,
+        };
         let statement = if let Purpose::Write(intent) = handshake.purpose {
             let record = credential::load_record(node, &account)?;
             drop(guard);
-            (handshake.update_fields(&record))
-                .and_then(|()| handshake.authorize_write(node, intent, &record, request))
+            handshake.update_fields(&record).and_then(|()| {
+                node.check_key_access(request.account_key)?;
+                if has_key_access && intent.is_deferred() {
+                    return Ok(None);
+                } else if !has_key_access && matches!(key_state, Some(KeyState::Stored(_))) {
+                    return Err(build_outdated_client_refusal());
+                }
+                let (expiry, ticket) = (request.expiry, request.ticket.as_deref());
+                let authorization =
+                    handshake.authorize_write(node, intent, &record, expiry, ticket);
+                Ok(Some(Statement::Write(authorization?)))
+            })
         } else {
             // Under the lock, a write either precedes the version check or sees the lease.
             let result = match node.store.get_login_revision(&account.0) == handshake.revision {
                 true => Ok(()),
                 false => handshake.update_fields(&credential::load_record(node, &account)?),
             };
-            result.and_then(|()| handshake.begin_session(context, request))
+            result.and_then(|()| handshake.begin_session(context, request)).map(Some)
         };
-        Ok((Self { handshake, session_key }, statement))
+        let key_report = key_state.map(|state| Box::new(state.build_password_report()));
+        let id = request.handshake;
+        Ok((Self { id, handshake, session_key, has_key_access, key_report }, statement))
     }
 
     /// Returns the answer. The removal of the attempt must be durable.
     pub(super) fn complete(
         self,
         context: &Context,
-        signed_statement: Result<SignedStatement, Refusal>,
+        signed_statement: Result<Option<SignedStatement>, Refusal>,
     ) -> Result<Response, Refusal> {
         let (Context { node, cluster, limits, .. }, handshake) = (context, &self.handshake);
         check_freshness(node, handshake.timestamp, limits).map_err(|refusal| match refusal {
             Refusal::ClockSkew => Refusal::UnknownHandshake,
             other => other,
         })?;
-        let (statement, signature) = signed_statement?;
+        let signed_statement = signed_statement?;
         let AccountFields { wrapped_device_key, key_epochs, argon2_profile, .. } =
             handshake.fields.ok_or(Refusal::InvalidProof)?;
         let refresh_interval = match handshake.purpose {
@@ -128,22 +154,42 @@ impl ProvedLogin {
             _ => 1,
         };
         let Handshake { account, key, timestamp, .. } = &**handshake;
-        let payload = FinishPayload {
-            statement,
-            signature,
-            wrapped_device_key,
-            key_epochs,
-            refresh_interval,
-            priority_token: node.login.priority_key.issue(account, &key.attempt, *timestamp),
+        let priority_token = node.login.priority_key.issue(account, &key.attempt, *timestamp);
+        let is_deferred = signed_statement.is_none();
+        let ciphertext = match signed_statement {
+            Some((statement, signature)) if !self.has_key_access => FinishPayload {
+                statement,
+                signature,
+                wrapped_device_key,
+                key_epochs,
+                refresh_interval,
+                priority_token,
+            }
+            .encrypt(&self.session_key),
+            signed_statement => KeyPayload {
+                signed_statement,
+                version: key.version,
+                wrapped_device_key,
+                key_epochs,
+                refresh_interval,
+                priority_token,
+                key_report: self.key_report.map(|report| *report),
+            }
+            .encrypt(&self.session_key),
         };
+        if let (true, Purpose::Write(WriteIntent { kind, .. })) = (is_deferred, &handshake.purpose)
+        {
+            let kind = *kind;
+            deferred_write::defer_write(node, self.id, self.handshake, kind, self.session_key);
+        }
         node.login.counters.count_finish();
-        Ok(Response::Finish(payload.encrypt(&self.session_key)))
+        Ok(Response::Finish(ciphertext))
     }
 }
 
 impl Handshake {
     /// Takes the fields of the current `record`. Fails if a write has replaced the password.
-    fn update_fields(&mut self, record: &LoginRecord) -> Result<(), Refusal> {
+    pub(super) fn update_fields(&mut self, record: &LoginRecord) -> Result<(), Refusal> {
         // A malicious operator can certify two states for one version, of which one replaces the other.
         let is_current = record.version == self.key.version
             && credential::get_digest(record) == self.credential_digest;
@@ -151,28 +197,30 @@ impl Handshake {
         is_current.then_some(()).ok_or(Refusal::UnknownHandshake)
     }
 
-    fn authorize_write(
+    /// Returns the authorization of `intent` at the current `record`, unless a rule forbids the write.
+    pub(super) fn authorize_write(
         &self,
         node: &Node,
         intent: WriteIntent,
         record: &LoginRecord,
-        request: &FinishRequest,
-    ) -> Result<Statement, Refusal> {
+        expiry: Option<Timestamp>,
+        ticket: Option<&TicketProof>,
+    ) -> Result<Authorization, Refusal> {
         let credential = record.account.as_ref().ok_or(Refusal::InvalidProof)?;
-        let (account, ticket) = (self.account, request.ticket.as_deref());
+        let account = self.account;
         node.check_no_pending_reset(&account, &credential.recovery_key, record.history)?;
-        let expiry = validate_expiry(node, request.expiry)?;
+        let expiry = validate_expiry(node, expiry)?;
         let terms = WriteTerms { account, intent, expiry };
         terms.check_accompanying_ticket(node, ticket, record)?;
         let (version, abort_count) = (record.version + 1, record.abort_count);
-        Ok(Statement::Write(Authorization {
+        Ok(Authorization {
             instance: Instance { account, version, abort_count },
             intent,
             expiry,
             time: terms.compute_time(ticket),
             attempt: Some(self.key.attempt),
             epochs: self.epochs,
-        }))
+        })
     }
 
     /// Records the session's lease, and returns its claims. The caller holds the account's lock.

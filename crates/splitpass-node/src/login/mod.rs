@@ -8,6 +8,7 @@ mod attempts;
 mod batch;
 mod confirmation;
 mod credential;
+mod deferred_write;
 mod evaluations;
 mod finish;
 mod gauges;
@@ -39,6 +40,7 @@ pub(super) use self::admission::release;
 pub(super) use self::batch::{Round, serve_round, serve_rounds};
 pub(super) use self::confirmation::confirm;
 pub use self::credential::{build_evaluation_context, compute_version_tag};
+pub(super) use self::deferred_write::authorize_value;
 pub use self::evaluations::CredentialId;
 pub(super) use self::password_proof::prove_attempts;
 pub use self::report::{AttemptReport, AttemptSummary, Capacity};
@@ -85,6 +87,7 @@ pub(super) struct State {
     priority_key: PriorityKey,
     admission: admission::Queues,
     handshakes: ExpiringMap<HandshakeId, Box<finish::Handshake>>,
+    deferred_writes: ExpiringMap<HandshakeId, Box<deferred_write::DeferredWrite>>,
     confirmed: ExpiringMap<AttemptId, confirmation::ConfirmedAttempt>,
     signatures: ExpiringMap<AttemptId, ClientSignature>,
     retention: retention::Retention,
@@ -100,6 +103,9 @@ impl State {
             priority_key: PriorityKey::new(parameters.keys.get_enumeration_key()),
             admission: admission::Queues::new(scale),
             handshakes: ExpiringMap::new(scale.get_max_login_count()),
+            deferred_writes: ExpiringMap::new(
+                scale.scale_capacity(deferred_write::MAX_DEFERRED_COUNT),
+            ),
             confirmed: ExpiringMap::new(scale.scale_capacity(MAX_CONFIRMED_COUNT)),
             signatures: ExpiringMap::new(scale.scale_capacity(MAX_SIGNATURE_COUNT)),
             retention: retention::Retention::new(scale),
@@ -151,6 +157,8 @@ async fn run_maintenance(node: Arc<Node>) {
         let cutoff = now.saturating_sub(CONFIRMED_LIFETIME);
         node.login.confirmed.remove_older_than(cutoff, pacer).await;
         node.login.signatures.remove_older_than(cutoff, pacer).await;
+        let cutoff = now.saturating_sub(deferred_write::DEFERRAL_LIFETIME);
+        node.login.deferred_writes.remove_older_than(cutoff, pacer).await;
         node.login.admission.remove_expired(now, pacer).await;
         node.records.write_times.remove_expired(now, pacer).await;
     }

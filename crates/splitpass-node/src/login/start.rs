@@ -456,7 +456,7 @@ impl Start {
             cluster_id: cluster.get_id().0,
             seed: Zeroizing::new(*seed),
         };
-        let handshake = HandshakeId(std::array::from_fn(|offset| id[offset])).mark_for_signature();
+        let handshake = HandshakeId(std::array::from_fn(|offset| id[offset])).mark_extensions();
 
         let key = EntryKey { attempt: self.attempt, version: record.version };
         let credential_digest = credential::get_digest(&record);

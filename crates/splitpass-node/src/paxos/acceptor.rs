@@ -128,8 +128,10 @@ pub(super) async fn handle_accept(
     Ok(PeerResponse::Accepted(signature))
 }
 
-/// Refuses a value that would end this operator's part in the account, or a pending reset.
+/// Refuses a value that would end this operator's part in the account, or a pending reset, and an
+/// account key that it has not enabled.
 fn check_first_proposal(node: &Node, record: &Record, value: &WriteValue) -> Result<(), Refusal> {
+    node.check_key_creation(&record.state, value)?;
     match (value, &record.state.live) {
         // A reset can follow any other write by password.
         (WriteValue::Delete(_), Some(live)) => {

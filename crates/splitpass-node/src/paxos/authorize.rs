@@ -7,6 +7,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_crypto::{PublicSigningKey, VerifyingKey};
 use splitpass_protocol::account::{Instance, WriteKind};
+use splitpass_protocol::account_key::{KeyAccess, KeyReport};
 use splitpass_protocol::cluster::SignUp;
 use splitpass_protocol::context::build_reset_proof_input;
 use splitpass_protocol::encoding::encode;
@@ -20,7 +21,10 @@ use splitpass_protocol::{AccountId, Timestamp};
 
 use crate::pending_resets::Precedence;
 use crate::records::signatures::sign_statement;
-use crate::records::{AuditEvent, History, LoginCredential, LoginRecord, StagedEvent};
+use crate::records::{
+    AuditEvent, History, KeyState, LoginCredential, LoginRecord, StagedEvent,
+    build_outdated_client_refusal,
+};
 use crate::tickets::{WriteTerms, is_future_dated, is_signed_by};
 use crate::upcalls::{self, ApprovalCopy, ExportedApproval};
 use crate::{Node, repair};
@@ -78,7 +82,9 @@ impl BorshDeserialize for Approval {
 pub(crate) async fn authorize(
     node: &Arc<Node>,
     request: AuthorizeRequest,
+    key_access: Option<KeyAccess>,
 ) -> Result<Response, Refusal> {
+    node.check_key_access(key_access)?;
     let AuthorizeRequest { account, intent, expiry, .. } = request;
     let now = node.get_trusted_time()?;
     if expiry <= now || expiry > now + MAX_AUTHORIZATION_LIFETIME {
@@ -116,6 +122,7 @@ pub(crate) async fn authorize(
         let approval: Option<Approval> = node.store.read(Table::Approvals, &account.0)?;
         (epochs, record.unwrap_or_default(), approval)
     };
+    let mut key_report = None;
     match (reset_proof, ticket) {
         (Some(proof), _) => {
             let live = record.account.as_ref();
@@ -138,6 +145,13 @@ pub(crate) async fn authorize(
                 node.check_no_precedence(&account, Precedence::of_provider(record.history))?;
             }
             node.add_pending_reset(account, Precedence::RecoveryKey(live.recovery_key.0));
+            // An approved key opens no wrap, so its reset destroys the account key.
+            if !is_approved {
+                key_report = read_code_report(node, &account, &record)?;
+                if key_report.is_some() && key_access.is_none() {
+                    return Err(build_outdated_client_refusal());
+                }
+            }
             let emit_event =
                 || tracing::info!(target: "audit", %account, is_approved, "authorized a reset");
             node.environment.write_audit_event(&emit_event).await?;
@@ -153,7 +167,29 @@ pub(crate) async fn authorize(
         Instance { account, version: record.version + 1, abort_count: record.abort_count };
     let time = terms.compute_time(ticket);
     let authorization = Authorization { instance, intent, expiry, time, attempt: None, epochs };
-    Ok(Response::Authorize { signature: sign_statement(node, &authorization), authorization })
+    let signature = sign_statement(node, &authorization);
+    Ok(match key_access {
+        Some(_) => Response::AuthorizeWithKey { authorization, signature, key_report },
+        None => Response::Authorize { authorization, signature },
+    })
+}
+
+/// Returns the account key under the recovery code of `record`, which must still be the account's.
+///
+/// Only a valid proof causes this read, so its duration shows nothing to others.
+fn read_code_report(
+    node: &Node,
+    account: &AccountId,
+    record: &LoginRecord,
+) -> Result<Option<Box<KeyReport>>, Refusal> {
+    let get_recovery_key = |record: &LoginRecord| Some(record.account.as_ref()?.recovery_key);
+    let _guard = node.lock_account(account);
+    let current: LoginRecord = node.store.read(Table::Logins, &account.0)?.unwrap_or_default();
+    if get_recovery_key(&current) != get_recovery_key(record) {
+        return Err(Refusal::NotReady("a write has replaced the recovery key".to_owned()));
+    }
+    let state = KeyState::read(node, account)?;
+    Ok(state.as_ref().and_then(KeyState::get_box).map(|it| Box::new(it.build_code_report())))
 }
 
 /// Applies the rules of a verified `reset` or `erase` ticket, and records it in the audit log.

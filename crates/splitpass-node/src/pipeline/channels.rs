@@ -48,8 +48,8 @@ pub(super) struct Channel {
     packet_count: AtomicU32,
     /// The account and the blinded element.
     first_start: OnceLock<(AccountId, Element)>,
-    /// The claims, finishes, and releases or confirmations for which admitted starts have paid.
-    credits: [AtomicU32; 3],
+    /// The claims, finishes, releases or confirmations, and values for which admitted starts have paid.
+    credits: [AtomicU32; 4],
     /// In ascending order of counter.
     slots: Mutex<SmallVec<[(u32, Slot); 2]>>,
 }
@@ -195,7 +195,7 @@ impl Channel {
                 };
                 counter < max_count && self.is_first_attempt(start)
             }
-            Request::Finish(_) | Request::Release { .. } => true,
+            Request::Finish(_) | Request::AuthorizeValue(_) | Request::Release { .. } => true,
             Request::Confirm(_) | Request::Write(_) | Request::WriteHalf(_) => {
                 counter < MAX_CONTINUATION_COUNT
             }
@@ -223,6 +223,7 @@ impl Channel {
             }
             Request::Finish(_) => &self.credits[1],
             Request::Release { .. } | Request::Confirm(_) => &self.credits[2],
+            Request::AuthorizeValue(_) => &self.credits[3],
             _ => return false,
         };
         request.get_account() == self.first_start.get().map(|(account, _)| *account)

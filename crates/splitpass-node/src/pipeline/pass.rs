@@ -217,7 +217,10 @@ impl<I: Ingress> Pass<'_, I> {
     fn dispatch_request(&mut self, request: Request, sender: Sender) {
         let is_authorization = match &request {
             Request::Finish(finish) => finish.expiry.is_some(),
-            other => matches!(other, Request::Authorize(_)),
+            other => matches!(
+                other,
+                Request::Authorize(_) | Request::AuthorizeWithKey(..) | Request::AuthorizeValue(_)
+            ),
         };
         let exchange = match self.ingress.begin_request(&request) {
             Ok(state) => Exchange { sender, state, is_authorization },

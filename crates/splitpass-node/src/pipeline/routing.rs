@@ -81,7 +81,11 @@ impl Node {
             Request::CheckSession(certified) => {
                 login::check_sessions(self, std::iter::once(&certified)).remove(0)
             }
-            Request::Authorize(request) => Box::pin(paxos::authorize(self, request)).await,
+            Request::Authorize(request) => Box::pin(paxos::authorize(self, request, None)).await,
+            Request::AuthorizeWithKey(request, key_access) => {
+                Box::pin(paxos::authorize(self, request, Some(key_access))).await
+            }
+            Request::AuthorizeValue(request) => login::authorize_value(self, &request),
             Request::Write(request) => Box::pin(paxos::submit(self, *request)).await,
             Request::WriteHalf(_) => Err(Refusal::InvalidRequest(format!(
                 "the halves are no write, or one exceeds {MAX_WRITE_HALF_BYTES} bytes"

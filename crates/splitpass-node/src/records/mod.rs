@@ -1,5 +1,6 @@
 //! Certified records: their format, their storage, and the one rule by which a node adopts them.
 
+mod account_key;
 pub(crate) mod adoption;
 pub(crate) mod attestation;
 mod audit_backlog;
@@ -19,10 +20,12 @@ pub(crate) mod summary;
 mod undecided;
 mod write_times;
 
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use splitpass_protocol::store::StoreError;
 
+pub(crate) use self::account_key::build_outdated_client_refusal;
+pub use self::account_key::{KeyBox, KeyState};
 pub(crate) use self::adoption::{Source, adopt_records, delete_partition};
 pub use self::attestation::Attestation;
 pub(crate) use self::audit_backlog::StagedEvent;
@@ -36,7 +39,7 @@ pub use self::share_copies::{KeyId, ShareCopy};
 pub use self::shares::StateId;
 pub(crate) use self::signatures::SignatureChecks;
 pub use self::state::{AccountState, MAX_RECENT_WRITES, RecentWrite};
-pub use self::storage::decode_sealed_shares;
+pub use self::storage::{decode_key_state, decode_sealed_shares};
 pub(crate) use self::storage::{is_committed, read_record, read_write_kind, rewrite_feed_end};
 pub use self::summary::{BucketRange, Summary};
 pub use self::undecided::{Accepted, AcceptorState, Ballot, Proposal};
@@ -53,6 +56,8 @@ pub(crate) struct State {
     signatures: signatures::SignatureCache,
     pub(crate) write_times: write_times::WriteTimes,
     pub(crate) counters: Counters,
+    /// See [`crate::Node::enable_account_keys`].
+    has_account_keys: AtomicBool,
 }
 
 #[derive(Default)]
@@ -73,6 +78,7 @@ impl State {
             signatures: Default::default(),
             write_times: write_times::WriteTimes::new(parameters.environment.get_table_scale()),
             counters: Counters::default(),
+            has_account_keys: AtomicBool::new(false),
         })
     }
 }

@@ -1,19 +1,23 @@
 //! The state of an account, and the transition that a write applies to it.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_crypto::{Digest, compute_digests};
 use splitpass_protocol::account::{Credential, LiveAccount, WriteIntent, WriteKind, WriteValue};
-use splitpass_protocol::encoding::{encode_with_domain, hash_with_domain};
+use splitpass_protocol::encoding::{
+    encode_with_domain, hash_with_domain, read_extension, write_extension,
+};
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::{AccountId, Subject, Timestamp};
 
-use super::History;
+use super::{History, KeyState};
 
 /// How many of an account's latest writes a resend can be recognized as.
 pub const MAX_RECENT_WRITES: usize = 8;
 
 /// What the operators agree on for one version of an account. The default is an unused name.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct AccountState {
     /// The number of committed writes.
     pub version: u64,
@@ -23,6 +27,8 @@ pub struct AccountState {
     pub recent_writes: Vec<RecentWrite>,
     /// `None` for a tombstone or an unused name.
     pub live: Option<LiveAccount>,
+    /// `None` unless `live` has had a key.
+    pub account_key: Option<KeyState>,
     /// What the rules of tickets need of earlier writes.
     pub history: Option<History>,
 }
@@ -42,6 +48,22 @@ impl From<&WriteIntent> for RecentWrite {
     }
 }
 
+impl BorshSerialize for AccountState {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.version, self.predecessor, &self.recent_writes, &self.live).serialize(writer)?;
+        write_extension(writer, &self.account_key, &self.history)
+    }
+}
+
+impl BorshDeserialize for AccountState {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (version, predecessor, recent_writes, live) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (account_key, history) = read_extension(reader)?;
+        Ok(Self { version, predecessor, recent_writes, live, account_key, history })
+    }
+}
+
 impl AccountState {
     /// Returns the digest that votes bind.
     pub fn compute_digest(&self) -> Digest {
@@ -51,13 +73,13 @@ impl AccountState {
     /// As [`Self::compute_digest`] for each of `states`, in SIMD lanes.
     pub(crate) fn compute_digests<'a>(states: impl IntoIterator<Item = &'a Self>) -> Vec<Digest> {
         let encode_state = |state: &Self| {
-            let Self { version, predecessor, recent_writes, live, history } = state;
-            match history {
-                Some(_) => encode_with_domain("splitpass/2/state", state),
-                None => encode_with_domain(
+            let Self { version, predecessor, recent_writes, live, account_key, history } = state;
+            match (account_key, history) {
+                (None, None) => encode_with_domain(
                     "splitpass/1/state",
                     &(version, predecessor, recent_writes, live),
                 ),
+                _ => encode_with_domain("splitpass/2/state", state),
             }
         };
         compute_digests(&Vec::from_iter(states.into_iter().map(encode_state)))
@@ -82,8 +104,8 @@ impl AccountState {
 
     /// Returns the next version, given the authorization's `time`. It depends only on the arguments.
     ///
-    /// Fails for a registration of a live account, another write to a free name, and a refresh that
-    /// replaces the device key.
+    /// Fails for a registration of a live account, another write to a free name, a refresh that
+    /// replaces the device key, and a write that would lose the account key.
     pub fn apply_write(
         &self,
         account: &AccountId,
@@ -95,7 +117,8 @@ impl AccountState {
         let build_account = |subject, generation, recovery_key, credential: &Credential| {
             Some(LiveAccount { subject, generation, recovery_key, credential: credential.clone() })
         };
-        let live = match (value, &self.live) {
+        let base_value = if let WriteValue::WithKey(base, _) = value { base } else { value };
+        let live = match (base_value, &self.live) {
             (WriteValue::Register { credential, recovery_key }, None) => {
                 let digest = hash_with_domain("splitpass/1/subject", &(account, version, intent));
                 build_account(Subject(truncate_digest(&digest)), version, *recovery_key, credential)
@@ -126,14 +149,18 @@ impl AccountState {
                 Some(live),
             ) => build_account(live.subject, version, *recovery_key, credential),
             (WriteValue::Delete(_) | WriteValue::Erase(_), Some(_)) => None,
+            (WriteValue::WithKey(..), _) => unreachable!("no decoded value nests this variant"),
         };
+        let account_key =
+            KeyState::apply_write(self.account_key.as_ref(), intent.kind, value.get_key_update())?;
         let recent_writes = std::iter::once(RecentWrite::from(&intent))
             .chain(self.recent_writes.iter().copied())
             .take(MAX_RECENT_WRITES)
             .collect();
         let predecessor = (self.version > 0).then(|| self.compute_digest());
         let history = time.map(|time| History::add_write(self.history, intent.kind, version, time));
-        Ok(Self { version, predecessor, recent_writes, live, history: history.or(self.history) })
+        let history = history.or(self.history);
+        Ok(Self { version, predecessor, recent_writes, live, account_key, history })
     }
 }
 

@@ -21,7 +21,8 @@ use super::login_record::{LocalShare, OpenedCredential};
 use super::share_copies::ShareCopies;
 use super::summary::{Bucket, BucketRange, ShareStatus, Summary, get_bucket};
 use super::{
-    AccountState, Certificate, LoginCredential, LoginRecord, RecentWrite, Record, RecordVersion,
+    AccountState, Certificate, KeyState, LoginCredential, LoginRecord, RecentWrite, Record,
+    RecordVersion,
 };
 use crate::{Node, NodeParameters};
 
@@ -33,6 +34,7 @@ const REBUILD_PART_COUNT: usize = 256;
 pub(crate) struct RecordRow {
     version: u64,
     digest: Digest,
+    pub(super) account_key: Option<KeyState>,
     predecessor: Option<Digest>,
     recent_writes: Vec<RecentWrite>,
     write_certificate: Option<Certificate>,
@@ -44,8 +46,9 @@ pub(crate) struct RecordRow {
 
 impl BorshSerialize for RecordRow {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        (self.version, self.digest, self.predecessor, &self.recent_writes).serialize(writer)?;
-        (self.write_certificate, self.abort_certificate).serialize(writer)?;
+        (self.version, self.digest).serialize(writer)?;
+        write_extension(writer, &self.account_key, &self.predecessor)?;
+        (&self.recent_writes, self.write_certificate, self.abort_certificate).serialize(writer)?;
         let share_copies = Some(&self.share_copies).filter(|copies| !copies.is_empty());
         write_extension(writer, &share_copies, &self.shares)?;
         write_lineage(&self.lineage, writer)
@@ -54,12 +57,15 @@ impl BorshSerialize for RecordRow {
 
 impl BorshDeserialize for RecordRow {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let (version, digest, predecessor, recent_writes, write_certificate, abort_certificate) =
+        let (version, digest) = BorshDeserialize::deserialize_reader(reader)?;
+        let (account_key, predecessor) = read_extension(reader)?;
+        let (recent_writes, write_certificate, abort_certificate) =
             BorshDeserialize::deserialize_reader(reader)?;
         let (share_copies, shares) = read_extension(reader)?;
         Ok(Self {
             version,
             digest,
+            account_key,
             predecessor,
             recent_writes,
             write_certificate,
@@ -127,7 +133,8 @@ impl RecordRow {
         OpenedCredential { share, credential_digest }: OpenedCredential,
     ) -> (Self, LoginRecord) {
         let Record { state, write_certificate, abort_certificate, .. } = record.clone();
-        let AccountState { version, predecessor, recent_writes, live, history } = state;
+        let AccountState { version, predecessor, recent_writes, live, account_key, history } =
+            state;
         let shares = live.as_ref().map(|LiveAccount { credential, .. }| {
             (share.get_status(&credential.header, node.operator), credential.sealed_shares)
         });
@@ -142,6 +149,7 @@ impl RecordRow {
         let row = Self {
             version,
             digest,
+            account_key,
             predecessor,
             recent_writes,
             write_certificate,
@@ -163,10 +171,17 @@ impl RecordRow {
             credential: Credential { header: live.header, sealed_shares },
         });
         let Self {
-            version, predecessor, recent_writes, write_certificate, abort_certificate, ..
+            version,
+            account_key,
+            predecessor,
+            recent_writes,
+            write_certificate,
+            abort_certificate,
+            ..
         } = self;
+        let history = login.history;
         let state =
-            AccountState { version, predecessor, recent_writes, live, history: login.history };
+            AccountState { version, predecessor, recent_writes, live, account_key, history };
         (state.compute_digest() == self.digest).then_some(Record {
             account,
             state,
@@ -221,6 +236,11 @@ pub(crate) fn read_record(node: &Node, account: &AccountId) -> Result<Record, St
 /// Returns the sealed shares in a stored value of [`Table::Records`], for an audit of a node's files.
 pub fn decode_sealed_shares(value: &[u8]) -> Option<[SealedShare; OPERATOR_COUNT]> {
     Some(decode::<RecordRow>(value).ok()?.shares?.1)
+}
+
+/// As [`decode_sealed_shares`], for the account key.
+pub fn decode_key_state(value: &[u8]) -> Option<KeyState> {
+    decode::<RecordRow>(value).ok()?.account_key
 }
 
 /// Returns the position of the account's record in the adoption order.
@@ -452,6 +472,7 @@ mod tests {
             ", share_copies: {}",
         );
         splitpass_fixtures::check_encoding::<RecordRow>("version-6/row-record");
+        splitpass_fixtures::check_encoding::<RecordRow>("version-8/row-record");
         for name in ["version-1/row-digest", "version-3/row-digest"] {
             splitpass_fixtures::check_samples::<Bucket>(name, ", copy_counts: {}");
         }

@@ -157,7 +157,10 @@ impl From<&Request> for RequestKind {
             Request::Finish(_) => Self::Finish,
             Request::Release { .. } => Self::Release,
             Request::Confirm(_) | Request::ProveAttempts { .. } => Self::Confirm,
-            Request::Authorize(_) | Request::RevokeTickets { .. } => Self::Authorize,
+            Request::Authorize(_)
+            | Request::AuthorizeWithKey(..)
+            | Request::AuthorizeValue(_)
+            | Request::RevokeTickets { .. } => Self::Authorize,
             Request::Write(_) | Request::WriteHalf(_) => Self::Write,
             Request::CheckSession(_) => Self::CheckSession,
             Request::GetCluster | Request::GetClusterUpdates(_) | Request::GetApplicationKey(_) => {

@@ -124,12 +124,12 @@ fn backup_holds_all_rows_and_restores_as_suspect() {
 
 #[test]
 fn directory_of_an_earlier_format_version_opens_whole() {
-    for version in 1..=6 {
+    for version in 1..=7 {
         let fixture = build_fixture_with_rows();
         let format_path = fixture.options.directory.join("format");
         fs::write(&format_path, format!("splitpass-store {version}\n")).unwrap();
         assert_eq!(list_keys(&fixture.open_expecting(Intact)), ["a", "b", "c"]);
-        assert_eq!(fs::read_to_string(format_path).unwrap(), "splitpass-store 7\n");
+        assert_eq!(fs::read_to_string(format_path).unwrap(), "splitpass-store 8\n");
     }
 }
 
@@ -148,7 +148,7 @@ fn open_rejects_second_user_other_format_and_inner_guard_file() {
     let options = StoreOptions { guard_path, ..fixture.options.clone() };
     assert!(matches!(DiskStore::open(&options), Err(DiskError::InvalidOption(_))));
 
-    fs::write(fixture.options.directory.join("format"), "splitpass-store 8\n").unwrap();
+    fs::write(fixture.options.directory.join("format"), "splitpass-store 9\n").unwrap();
     let result = DiskStore::open(&fixture.options);
-    assert!(matches!(result, Err(DiskError::UnknownFormatVersion { version: 8, .. })));
+    assert!(matches!(result, Err(DiskError::UnknownFormatVersion { version: 9, .. })));
 }

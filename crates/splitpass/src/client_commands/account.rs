@@ -13,6 +13,7 @@ use splitpass_protocol::Nonce;
 use splitpass_protocol::cluster::Settings;
 
 use super::CommonOptions;
+use super::account_key::add_status;
 use super::input::{SecretReader, read_text};
 use super::output::{Output, Report};
 
@@ -29,6 +30,16 @@ pub struct AccountArguments {
     ticket: Option<PathBuf>,
     #[command(flatten)]
     pub(super) options: CommonOptions,
+}
+
+/// The arguments of `register`.
+#[derive(clap::Args)]
+pub struct RegisterArguments {
+    #[command(flatten)]
+    pub(super) account: AccountArguments,
+    /// Create an account key, which `login --account-key` prints
+    #[arg(long)]
+    account_key: bool,
 }
 
 /// The arguments of `login`.
@@ -48,23 +59,25 @@ pub struct LoginArguments {
     /// Read the recovery code first, to log in on this device while guesses throttle the account
     #[arg(long)]
     with_recovery_code: bool,
+    /// Also print the account's encryption key for the audience
+    #[arg(long)]
+    account_key: bool,
 }
 
 pub(super) async fn register(
-    account: &AccountArguments,
+    RegisterArguments { account, account_key }: &RegisterArguments,
     client: &Client,
     output: &Output,
 ) -> anyhow::Result<Report> {
     let ticket = account.read_ticket()?;
     let password = account.create_reader()?.read_new_secret("new password")?;
     output.begin_write()?;
-    let receipt = client
-        .register(
-            &account.username,
-            &password,
-            RegisterOptions { ticket: ticket.as_ref(), device: None },
-        )
-        .await?;
+    let (username, options) =
+        (&account.username, RegisterOptions { ticket: ticket.as_ref(), device: None });
+    let receipt = match account_key {
+        true => client.register_with_account_key(username, &password, options).await?,
+        false => client.register(username, &password, options).await?,
+    };
     Ok(report_write("Registered the account.", &receipt))
 }
 
@@ -82,14 +95,16 @@ pub(super) async fn log_in(arguments: &LoginArguments, client: &Client) -> anyho
         nonce: arguments.nonce,
         application_key: arguments.application_public_key,
     };
-    let session = client
-        .login(
-            &account.username,
-            &password,
-            &request,
-            LoginOptions { device: None, ticket: ticket.as_ref(), recovery_code: code.as_ref() },
-        )
-        .await?;
+    let username = &account.username;
+    let options =
+        LoginOptions { device: None, ticket: ticket.as_ref(), recovery_code: code.as_ref() };
+    let (session, key_status) = if arguments.account_key {
+        let (session, status) =
+            client.login_with_account_key(username, &password, &request, options).await?;
+        (session, Some(status))
+    } else {
+        (client.login(username, &password, &request, options).await?, None)
+    };
 
     let session_key = hex::encode(session.session_key.expose_secret());
     let operators @ [first, second, third] = session.get_operators();
@@ -104,6 +119,9 @@ pub(super) async fn log_in(arguments: &LoginArguments, client: &Client) -> anyho
             "operators": operators,
         }),
     };
+    if let Some(status) = &key_status {
+        add_status(&mut report, status);
+    }
     if let Some(code) = &session.recovery_code {
         report.add_recovery_code("Recovery code of an interrupted command", code);
     }
@@ -188,12 +206,12 @@ pub(super) async fn delete_account(
 
 impl AccountArguments {
     /// Fails for an invalid username, so that nobody types a password in vain.
-    fn create_reader(&self) -> Result<SecretReader, InputError> {
+    pub(super) fn create_reader(&self) -> Result<SecretReader, InputError> {
         Username::parse(&self.username)?;
         Ok(SecretReader::new(self.password_stdin))
     }
 
-    fn read_ticket(&self) -> anyhow::Result<Option<Ticket>> {
+    pub(super) fn read_ticket(&self) -> anyhow::Result<Option<Ticket>> {
         self.ticket.as_ref().map(|path| parse_file(path, Ticket::parse)).transpose()
     }
 }
@@ -203,7 +221,7 @@ fn parse_file<T>(path: &Path, parse: fn(&str) -> Result<T, InputError>) -> anyho
     read().with_context(|| path.display().to_string())
 }
 
-fn report_write(summary: &str, receipt: &WriteReceipt) -> Report {
+pub(super) fn report_write(summary: &str, receipt: &WriteReceipt) -> Report {
     let mut report =
         Report { text: summary.to_owned(), fields: json!({ "version": receipt.version }) };
     if let Some(code) = &receipt.recovery_code {

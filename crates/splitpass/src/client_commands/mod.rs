@@ -1,6 +1,7 @@
 //! The commands of users and applications. `docs/guide/cli.md` describes them.
 
 mod account;
+mod account_key;
 mod input;
 mod legacy;
 mod output;
@@ -18,7 +19,8 @@ use anyhow::{Context, bail, ensure};
 use splitpass_client::{Carrier, Client, ClientConfig, FileStorage, create_client};
 use splitpass_protocol::{OperatorIndex, THRESHOLD};
 
-use self::account::{AccountArguments, LoginArguments};
+use self::account::{AccountArguments, LoginArguments, RegisterArguments};
+use self::account_key::CreateKeyArguments;
 pub use self::input::SecretReader;
 use self::legacy::CheckLegacyArguments;
 use self::output::{Output, Report};
@@ -34,7 +36,7 @@ const EXIT_DELAY: Duration = Duration::from_millis(50);
 #[derive(clap::Subcommand)]
 pub enum ClientCommand {
     /// Create an account and print its recovery code
-    Register(AccountArguments),
+    Register(RegisterArguments),
     /// Log in and print the session key
     Login(LoginArguments),
     /// Change the password (standard input: old password, new password)
@@ -43,6 +45,8 @@ pub enum ClientCommand {
     Reset(AccountArguments),
     /// Replace the recovery code, with the password and a ticket
     RecoveryCode(AccountArguments),
+    /// Create an encryption key and replace the recovery code, with the password and a ticket
+    CreateAccountKey(CreateKeyArguments),
     /// Delete the account, with the password or a ticket
     Delete(AccountArguments),
     /// Verify the output of `login --json` on standard input, as an application does
@@ -138,7 +142,8 @@ pub fn print_usage_error(error: &clap::Error) -> Option<ExitCode> {
 impl ClientCommand {
     fn get_options(&self) -> &CommonOptions {
         match self {
-            Self::Register(account)
+            Self::Register(RegisterArguments { account, .. })
+            | Self::CreateAccountKey(CreateKeyArguments { account, .. })
             | Self::Login(LoginArguments { account, .. })
             | Self::Passwd(account)
             | Self::Reset(account)
@@ -152,9 +157,10 @@ impl ClientCommand {
     /// Returns the username if the command's output is where its user expects a recovery code.
     fn get_code_recipient(&self) -> Option<&str> {
         match self {
-            Self::Register(account) | Self::Reset(account) | Self::RecoveryCode(account) => {
-                Some(&account.username)
-            }
+            Self::Register(RegisterArguments { account, .. })
+            | Self::CreateAccountKey(CreateKeyArguments { account, .. })
+            | Self::Reset(account)
+            | Self::RecoveryCode(account) => Some(&account.username),
             // A program that reads the JSON of a login usually discards all but the token.
             Self::Login(LoginArguments { account, .. }) if !account.options.json => {
                 Some(&account.username)
@@ -176,6 +182,9 @@ impl ClientCommand {
             Self::Reset(arguments) => account::reset_password(arguments, client, output).await,
             Self::RecoveryCode(arguments) => {
                 account::replace_recovery_code(arguments, client, output).await
+            }
+            Self::CreateAccountKey(arguments) => {
+                account_key::create_key(arguments, client, output).await
             }
             Self::Delete(arguments) => account::delete_account(arguments, client, output).await,
             Self::CheckLegacy(arguments) => legacy::check_password(arguments, client).await,

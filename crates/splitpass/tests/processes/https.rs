@@ -96,6 +96,7 @@ fn bad_messages_get_typed_errors_and_keep_the_connection() {
     let encode_start = |start| encode(&Request::Start(start));
     let valid_bytes = encode_start(build_start());
     let finish = FinishRequest {
+        account_key: None,
         ticket: None,
         account: build_start().account,
         handshake: HandshakeId(rand::random()),

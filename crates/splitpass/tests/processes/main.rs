@@ -1,6 +1,7 @@
 //! Tests against real node processes, one module per topic.
 #![allow(clippy::unwrap_used)]
 
+mod account_keys;
 mod accounts;
 mod administration;
 mod audit_log;

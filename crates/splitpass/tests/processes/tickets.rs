@@ -18,16 +18,16 @@ fn run_ticket_command(cluster: &TestCluster, action: &str) -> CommandOutput {
 }
 
 /// Runs `command` for `alice` with a new ticket, saved as a Windows editor would.
-fn run_with_ticket(
+pub fn run_with_ticket(
     cluster: &TestCluster,
-    command: &str,
+    command: &[&str],
     action: &str,
     secrets: &[&str],
 ) -> CommandOutput {
     let text = run_ticket_command(cluster, action).assert_success().stdout;
     let path = cluster.build_path("ticket");
     fs::write(&path, format!("\u{feff}{}\r\n", text.trim())).unwrap();
-    cluster.run_client(&[command, "alice", "--ticket", &path], secrets)
+    cluster.run_client(&[command, &["alice", "--ticket", &path]].concat(), secrets)
 }
 
 fn get_registrar(cluster: &TestCluster) -> String {
@@ -43,23 +43,23 @@ fn count_audit_lines(cluster: &TestCluster, operator: u8, text: &str) -> usize {
 fn every_action_works_with_an_operator_down_which_logs_the_writes_later() {
     let cluster = TestCluster::start();
     cluster.kill_operator(5);
-    run_with_ticket(&cluster, "register", "register", &[PASSWORD]).assert_result("ok");
-    let output = run_with_ticket(&cluster, "recovery-code", "recovery-code", &[PASSWORD]);
+    run_with_ticket(&cluster, &["register"], "register", &[PASSWORD]).assert_result("ok");
+    let output = run_with_ticket(&cluster, &["recovery-code"], "recovery-code", &[PASSWORD]);
     let code = output.assert_result("ok").get_string("recovery_code");
-    run_with_ticket(&cluster, "reset", "change", &[&code, PASSWORD]).assert_result("ok");
-    run_with_ticket(&cluster, "reset", "reset", &[NEW_PASSWORD]).assert_result("ok");
+    run_with_ticket(&cluster, &["reset"], "change", &[&code, PASSWORD]).assert_result("ok");
+    run_with_ticket(&cluster, &["reset"], "reset", &[NEW_PASSWORD]).assert_result("ok");
     let again = ["reset", "alice", "--ticket", &cluster.build_path("ticket")];
     cluster.run_client(&again, &[PASSWORD]).assert_result("invalid_credentials");
 
     cluster.guess_through("1,2,3", "alice", NEW_PASSWORD, 6);
     cluster.login("alice", NEW_PASSWORD).assert_result("throttled");
-    let login = run_with_ticket(&cluster, "login", "admit", &[NEW_PASSWORD]).assert_result("ok");
+    let login = run_with_ticket(&cluster, &["login"], "admit", &[NEW_PASSWORD]).assert_result("ok");
     let mut verify =
         cluster.build_command(&["verify", "--json", "--state-dir", &cluster.build_path("state")]);
     verify.arg("--application-key").arg(cluster.get_directory().get_application_key_path());
     run_command(&mut verify, &login.stdout).assert_result("ok");
-    run_with_ticket(&cluster, "delete", "erase", &[]).assert_result("ok");
-    run_with_ticket(&cluster, "register", "register", &[PASSWORD]).assert_result("ok");
+    run_with_ticket(&cluster, &["delete"], "erase", &[]).assert_result("ok");
+    run_with_ticket(&cluster, &["register"], "register", &[PASSWORD]).assert_result("ok");
 
     cluster.start_node(5, 1);
     for operator in 1..=5 {
@@ -97,7 +97,7 @@ fn operators_cap_and_suspend_a_key_each_by_itself() {
     let limit = |operator, option| {
         cluster.run_operator(operator, &["limit-registrar", &registrar, option]).assert_success();
     };
-    let reset = || run_with_ticket(&cluster, "reset", "reset", &[PASSWORD]);
+    let reset = || run_with_ticket(&cluster, &["reset"], "reset", &[PASSWORD]);
     limit(1, "--hourly-cap=0");
     limit(2, "--suspend");
     reset().assert_result("ok");
@@ -132,13 +132,13 @@ fn three_operators_set_the_actions_and_require_change_tickets() {
     cluster.run_operator(3, &["apply", &path]).assert_success();
 
     // The provider's cluster.json still lists the action.
-    run_with_ticket(&cluster, "delete", "erase", &[]).assert_result("invalid_credentials");
+    run_with_ticket(&cluster, &["delete"], "erase", &[]).assert_result("invalid_credentials");
     run_command(&mut cluster.build_command(&["update-cluster"]), "").assert_success();
     run_ticket_command(&cluster, "erase").assert_error("with the action erase");
     let secrets = [PASSWORD, NEW_PASSWORD];
     let output = cluster.run_client(&["passwd", "alice"], &secrets);
     assert!(output.assert_result("invalid_credentials").stdout.contains("requires a ticket"));
-    run_with_ticket(&cluster, "passwd", "change", &secrets).assert_result("ok");
+    run_with_ticket(&cluster, &["passwd"], "change", &secrets).assert_result("ok");
 }
 
 #[test]

@@ -8,6 +8,7 @@ use std::sync::LazyLock;
 use anyhow::{Context, Result};
 use base64::Engine as _;
 use base64::engine::general_purpose::STANDARD_NO_PAD;
+use itertools::Itertools as _;
 use memchr::memmem;
 use regex::bytes::Regex;
 use splitpass_protocol::AccountId;
@@ -52,6 +53,14 @@ impl Evidence {
     pub(super) fn find_prefixes(&self, value: &[u8]) -> impl Iterator<Item = &[u8]> {
         let find = move |bytes| memmem::find_iter(bytes, value).map(move |offset| &bytes[..offset]);
         self.files.iter().chain(&self.logged_values).map(Vec::as_slice).flat_map(find)
+    }
+
+    /// Iterates over each distinct 32 bytes that could be a random key. One is all ASCII, or begins with
+    /// four equal bytes, with a probability below 2^-23.
+    pub(super) fn iter_key_candidates(&self) -> impl Iterator<Item = &[u8; 32]> {
+        let values = self.files.iter().chain(&self.logged_values);
+        let windows = values.flat_map(|value| value.array_windows::<32>());
+        windows.filter(|it| it[..4] != [it[0]; 4] && !it.is_ascii()).unique()
     }
 
     fn add_file(&mut self, path: &Path, account: &AccountId) -> Result<()> {

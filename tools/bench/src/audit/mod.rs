@@ -2,8 +2,10 @@
 //!
 //! For each pair and each three, it searches their files for the passwords and their SHA-2 hashes,
 //! tries every key on all five sealed shares, and tries every scalar as the OPRF key and as a third
-//! share. Tests plant each kind of leak to show that it is found.
+//! share. It tries all 32 bytes as the account key and as the key of its wraps. Tests plant each
+//! kind of leak to show that it is found.
 
+mod account_key;
 mod evidence;
 mod search;
 
@@ -46,8 +48,8 @@ struct Line {
     finding: Finding,
 }
 
-/// Prints one JSON line per set of operators. Fails if fewer than three confirm the password, or if
-/// three do not need exactly one Argon2id run per guess for it.
+/// Prints one JSON line per set of operators. Fails if fewer than three confirm the password or find
+/// the account key, or if three do not need exactly one Argon2id run per guess for the password.
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let directory = DevelopmentDirectory(arguments.dir);
     let cluster = read_cluster(&directory.get_cluster_path())?;
@@ -74,9 +76,10 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let mut is_expected = true;
     for line in lines {
         println!("{}", serde_json::to_string(&line)?);
-        let Finding { password, guess_count, argon2_run_count, .. } = line.finding;
+        let Finding { password, guess_count, argon2_run_count, is_account_key_found, .. } =
+            line.finding;
         is_expected &= match line.operators.len() < THRESHOLD {
-            true => password.is_none(),
+            true => password.is_none() && is_account_key_found != Some(true),
             false => password.is_some() && argon2_run_count == guess_count,
         };
     }

@@ -21,6 +21,7 @@ use splitpass_protocol::encoding::decode;
 use splitpass_protocol::store::Table;
 use splitpass_protocol::{AccountId, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
+use super::account_key::search_account_key;
 use super::evidence::Evidence;
 
 /// The result of one search.
@@ -34,6 +35,8 @@ pub(super) struct Finding {
     key_count: usize,
     pub(super) guess_count: usize,
     pub(super) argon2_run_count: usize,
+    /// `None` for an account without an account key.
+    pub(super) is_account_key_found: Option<bool>,
 }
 
 /// An operator's index and the value of a polynomial there.
@@ -67,7 +70,9 @@ pub(super) fn search_password(
         key_count: keys.len(),
         guess_count: 0,
         argon2_run_count: 0,
+        is_account_key_found: None,
     };
+    let mut export_key = None;
     let is_stored = |value: &[u8]| evidence.find_prefixes(value).next().is_some();
     for word in dictionary {
         finding.guess_count += 1;
@@ -89,14 +94,16 @@ pub(super) fn search_password(
                 break;
             }
             finding.argon2_run_count += 1;
-            is_confirmed =
-                login.open_envelope(&output, &stretch(&output, profile)?, &answers).is_ok();
+            let envelope = login.open_envelope(&output, &stretch(&output, profile)?, &answers);
+            export_key = envelope.ok().map(|envelope| envelope.get_export_key());
+            is_confirmed = export_key.is_some();
         }
         if is_confirmed {
             finding.password = Some((*word).to_owned());
             break;
         }
     }
+    finding.is_account_key_found = search_account_key(&account, evidence, export_key);
     Ok(finding)
 }
 

@@ -147,6 +147,7 @@ impl Guess {
         let answers = [(self.get_answer(operator)?, &received.opaque_context[..])];
         let session = self.login.finish(self.envelope.as_ref()?, &answers).pop()?.ok()?;
         let request = FinishRequest {
+            account_key: None,
             account: self.request.account,
             handshake: received.evaluation.handshake,
             ke3: session.ke3,

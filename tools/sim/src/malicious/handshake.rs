@@ -9,17 +9,18 @@ use splitpass_crypto::{
 };
 use splitpass_node::login::{build_evaluation_context, compute_version_tag};
 use splitpass_node::records::LoginRecord;
+use splitpass_protocol::account::{CredentialHeader, Instance};
 use splitpass_protocol::context::build_opaque_context;
 use splitpass_protocol::message::{
-    Evaluation, FinishPayload, FinishRequest, Purpose, Refusal, Response, StartRequest,
+    Evaluation, FinishPayload, FinishRequest, KeyPayload, Purpose, Refusal, Response, StartRequest,
     StartResponse,
 };
-use splitpass_protocol::statement::{SessionClaims, Statement};
+use splitpass_protocol::statement::{Authorization, SessionClaims, Statement};
 use splitpass_protocol::store::Table;
 use splitpass_protocol::transport::PriorityKey;
 use splitpass_protocol::{AttemptId, Epochs, HandshakeId, OperatorIndex, Subject};
 
-use super::{Behavior, Coalition, convert_error};
+use super::{Behavior, Coalition, convert_error, forge_key_report};
 use crate::NodeName;
 
 pub(super) struct Handshake {
@@ -59,7 +60,11 @@ impl Coalition {
         let StartOutput { ke2, state } =
             self.evaluate(operator, request, epochs, (share, opaque_record), oprf_context)?;
 
-        let id = HandshakeId((&*self.driver as &dyn Platform).generate_bytes());
+        let mut id = HandshakeId((&*self.driver as &dyn Platform).generate_bytes());
+        // The other doubles pose as nodes of release 0.4.1, which deny that there is a key.
+        if self.behaviors[&operator] == Behavior::ForgedKeyReport {
+            id = id.mark_extensions();
+        }
         let argon2_profile = self.cluster.get_settings().current_argon2_profile;
         let key_epoch = keys.get_current(&self.cluster).0;
         let handshake = Handshake { state, request: request.clone(), record, epochs };
@@ -68,7 +73,7 @@ impl Coalition {
         Ok(StartResponse { version_tag, epochs, evaluation })
     }
 
-    /// Signs a session for a valid `KE3`. Returns `None` if the handshake is not the double's own.
+    /// Signs a session, or defers a write, for a valid `KE3`. Returns `None` if the handshake is not the double's own.
     pub(super) fn finish_handshake(
         &self,
         operator: OperatorIndex,
@@ -76,42 +81,71 @@ impl Coalition {
     ) -> Option<Result<Response, Refusal>> {
         let Handshake { state, request, record, epochs } =
             self.handshakes.lock().remove(&finish.handshake)?;
-        let (Ok(session_key), Some(credential), Purpose::Session { audience, nonce, client_key }) =
-            (state.finish(&finish.ke3), record.account, request.purpose)
+        let (Ok(session_key), Some(credential)) = (state.finish(&finish.ke3), record.account)
         else {
             return Some(Err(Refusal::InvalidProof));
         };
         let (cluster_id, issued_at) = (*self.cluster.get_id(), request.timestamp.0 / 1000);
-        let blinded_element = request.ke1.get_blinded_element();
+        let (account, version) = (request.account, record.version);
+        let attempt = AttemptId::derive(&cluster_id, &account, &request.ke1.get_blinded_element());
         let is_forged = self.behaviors[&operator] == Behavior::ForgedStatement;
-        let statement = Statement::Session(SessionClaims {
-            provider_reset_version: None,
-            cluster_id,
-            subject: if is_forged { Subject([0; 16]) } else { credential.subject },
-            audience,
-            issued_at,
-            expires_at: issued_at + self.cluster.get_settings().get_token_lifetime().as_secs(),
-            attempt: AttemptId::derive(&cluster_id, &request.account, &blinded_element),
-            nonce,
-            client_key,
-            account: request.account,
-            version: record.version,
-            generation: credential.generation,
-            epochs,
-        });
-        let payload = FinishPayload {
-            signature: self.keys[&operator].sign(&self.cluster, &statement),
-            statement,
-            wrapped_device_key: credential.header.wrapped_device_key,
-            key_epochs: credential.header.key_epochs,
-            refresh_interval: u32::MAX,
-            priority_token: PriorityKey::new(&session_key).issue(
-                &request.account,
-                &AttemptId([0; 32]),
-                request.timestamp,
-            ),
+        let statement = match request.purpose {
+            Purpose::Session { audience, nonce, client_key } => {
+                Some(Statement::Session(SessionClaims {
+                    provider_reset_version: None,
+                    cluster_id,
+                    subject: if is_forged { Subject([0; 16]) } else { credential.subject },
+                    audience,
+                    issued_at,
+                    expires_at: issued_at
+                        + self.cluster.get_settings().get_token_lifetime().as_secs(),
+                    attempt,
+                    nonce,
+                    client_key,
+                    account,
+                    version,
+                    generation: credential.generation,
+                    epochs,
+                }))
+            }
+            Purpose::Write(intent) if intent.is_deferred() && finish.account_key.is_some() => {
+                let instance =
+                    Instance { account, version: version + 1, abort_count: record.abort_count };
+                let (expiry, attempt) = (request.timestamp, Some(attempt));
+                let authorization =
+                    Authorization { instance, intent, expiry, time: None, attempt, epochs };
+                self.deferred_writes.lock().insert(finish.handshake, authorization);
+                None
+            }
+            Purpose::Write(_) => return Some(Err(Refusal::InvalidProof)),
         };
-        Some(Ok(Response::Finish(payload.encrypt(&session_key))))
+        let sign = |statement| (self.keys[&operator].sign(&self.cluster, &statement), statement);
+        let CredentialHeader { wrapped_device_key, key_epochs, .. } = credential.header;
+        let refresh_interval = u32::MAX;
+        let priority_token =
+            PriorityKey::new(&session_key).issue(&account, &AttemptId([0; 32]), request.timestamp);
+        let ciphertext = match statement.map(sign) {
+            Some((signature, statement)) if finish.account_key.is_none() => FinishPayload {
+                signature,
+                statement,
+                wrapped_device_key,
+                key_epochs,
+                refresh_interval,
+                priority_token,
+            }
+            .encrypt(&session_key),
+            signed => KeyPayload {
+                signed_statement: signed.map(|(signature, statement)| (statement, signature)),
+                version,
+                wrapped_device_key,
+                key_epochs,
+                refresh_interval,
+                priority_token,
+                key_report: forge_key_report(attempt.0[0]),
+            }
+            .encrypt(&session_key),
+        };
+        Some(Ok(Response::Finish(ciphertext)))
     }
 
     pub(super) fn evaluate(

@@ -12,11 +12,16 @@ use std::sync::Arc;
 use futures::FutureExt as _;
 use futures::future::ready;
 use parking_lot::Mutex;
-use splitpass_crypto::{CryptoError, OprfOutput};
+use splitpass_crypto::{AccountKeyId, CryptoError, OprfOutput, WrappedRootKey};
 use splitpass_node::{NetworkError, PeerRequest, login};
+use splitpass_protocol::account_key::{KeyReport, KeyWrap};
 use splitpass_protocol::cluster::{Cluster, OperatorKeys};
 use splitpass_protocol::encoding::{decode, encode};
-use splitpass_protocol::message::{Refusal, Reply, Request, Response, StartRequest};
+use splitpass_protocol::message::{
+    AUTHORIZATION_LIFETIME, Refusal, Reply, Request, Response, StartRequest, ValueRequest,
+    ValueTerms,
+};
+use splitpass_protocol::statement::Authorization;
 use splitpass_protocol::store::Store;
 use splitpass_protocol::{HandshakeId, OperatorIndex};
 
@@ -60,6 +65,8 @@ pub enum Behavior {
     FalseThrottling,
     /// Refuses every start as busy.
     FalseBusy,
+    /// Signs correct statements, and reports no account key, a destroyed one or an invented one.
+    ForgedKeyReport,
 }
 
 /// Operators that collude, each with its own [`Behavior`].
@@ -72,10 +79,12 @@ pub struct Coalition {
     stores: BTreeMap<NodeName, Arc<dyn Store>>,
     forgery: Forgery,
     handshakes: Mutex<BTreeMap<HandshakeId, Handshake>>,
+    /// The authorization of each deferred write, without its value and its times.
+    deferred_writes: Mutex<BTreeMap<HandshakeId, Authorization>>,
 }
 
 impl Behavior {
-    /// Returns every behavior, with an arbitrary guess for [`Self::ForgedEnvelope`].
+    /// Returns every behavior that needs no account key, with an arbitrary guess for [`Self::ForgedEnvelope`].
     pub fn list_all() -> Vec<Self> {
         vec![
             Self::WrongEvaluation,
@@ -125,6 +134,7 @@ impl Coalition {
             stores: nodes.map(|name| (name, get_store(name))).collect(),
             forgery: Forgery::deal(&cluster, behaviors.values(), &*driver),
             handshakes: Mutex::default(),
+            deferred_writes: Mutex::default(),
             behaviors,
             cluster,
             driver,
@@ -163,6 +173,16 @@ impl Coalition {
                 }
                 Ok(Request::Finish(request)) => {
                     coalition.finish_handshake(name.operator, &request).unwrap_or(reply.result)
+                }
+                Ok(Request::AuthorizeValue(request)) => {
+                    coalition.authorize_value(name.operator, &request).map_or(reply.result, Ok)
+                }
+                Ok(Request::AuthorizeWithKey(request, _)) => {
+                    if let Ok(Response::AuthorizeWithKey { key_report, .. }) = &mut reply.result {
+                        *key_report =
+                            forge_key_report(request.intent.value_digest.0[0]).map(Box::new);
+                    }
+                    reply.result
                 }
                 _ => reply.result,
             };
@@ -216,6 +236,18 @@ impl Coalition {
         Ok(Response::Start(Box::new(response)))
     }
 
+    /// Signs whatever value the client names, for the member's record.
+    fn authorize_value(&self, operator: OperatorIndex, request: &ValueRequest) -> Option<Response> {
+        let mut authorization = self.deferred_writes.lock().remove(&request.handshake)?;
+        let ValueTerms { value_digest, expiry, ticket } = &request.terms;
+        authorization.intent.value_digest = *value_digest;
+        authorization.expiry = *expiry;
+        authorization.time = Some(*expiry - AUTHORIZATION_LIFETIME)
+            .max(ticket.as_ref().map(|it| it.claims.issued_at));
+        let signature = self.keys[&operator].sign(&self.cluster, &authorization);
+        Some(Response::Authorize { authorization, signature })
+    }
+
     fn forge_confirmations(&self, call: &Call) -> Option<Vec<u8>> {
         if self.behaviors[&call.destination.operator] != Behavior::ForgedConfirmations {
             return None;
@@ -229,6 +261,14 @@ impl Coalition {
         let signatures = confirmations.iter().map(|it| Some(keys.sign(&self.cluster, it)));
         Some(encode(&Ok::<_, Refusal>(login::PeerResponse::Signatures(signatures.collect()))))
     }
+}
+
+/// Returns the false report that `selector` determines, so that all members give the same.
+fn forge_key_report(selector: u8) -> Option<KeyReport> {
+    let key_id = AccountKeyId([selector; 32]);
+    let current_wrap = KeyWrap { key_id, ciphertext: WrappedRootKey([selector; 72]) };
+    let wrapped = KeyReport::Wrapped { current_wrap, previous_wrap: None };
+    [None, Some(KeyReport::Destroyed(key_id)), Some(wrapped)][usize::from(selector % 3)]
 }
 
 fn convert_error(error: CryptoError) -> Refusal {

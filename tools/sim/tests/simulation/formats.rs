@@ -8,19 +8,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use splitpass_client_core::{
-    ClientError, DeviceState, LoginOptions, RecoveryCode, SessionRequest, WriteOptions,
+    AccountKey, AccountKeyStatus, Client, ClientError, DeviceState, LoginOptions, RecoveryCode,
+    SessionRequest, Ticket, Username, WriteOptions,
 };
-use splitpass_crypto::{SigningKey, SymmetricKey};
+use splitpass_crypto::{Digest, SigningKey, SymmetricKey};
 use splitpass_fixtures::{check_encoding, get_path, is_updating};
 use splitpass_node::{PeerRequest, StoreOrigin, login, ownership, paxos, repair, shares, takeover};
 use splitpass_protocol::cluster::{Cluster, KeyPolicy, OperatorChange, OperatorKeys};
-use splitpass_protocol::message::{FinishPayload, Reply, Request};
+use splitpass_protocol::message::{FinishPayload, KeyPayload, Reply, Request};
 use splitpass_protocol::session::Token;
 use splitpass_protocol::store::{Mutation, Store, Table, WriteBatch};
+use splitpass_protocol::ticket::Action;
 use splitpass_protocol::transport::PriorityKey;
 use splitpass_protocol::{AccountId, AttemptId, Timestamp};
 use splitpass_sim::guesser::SUBSETS;
-use splitpass_sim::{Disk, DiskImage, Simulation};
+use splitpass_sim::{Disk, DiskImage, Simulation, SimulationConfig};
 use splitpass_store::{DiskStore, StoreOptions};
 
 const PASSWORD: &str = "tulip anchor nine";
@@ -67,6 +69,10 @@ fn message_fixtures_are_unchanged() {
     check_encoding::<repair::PeerResponse>("version-7/peer-response-repair");
     check_encoding::<Request>("version-7/request");
     check_encoding::<Reply>("version-7/reply");
+    check_encoding::<Request>("version-8/request");
+    check_encoding::<Reply>("version-8/reply");
+    check_encoding::<KeyPayload>("version-8/key-payload");
+    check_encoding::<paxos::PeerResponse>("version-8/peer-response-write");
     check_encoding::<WriteBatch>("version-1/log-batch");
 }
 
@@ -168,11 +174,45 @@ fn check_cluster_fixture(version: u32) {
         let receipt =
             client.reset("alice", &recovery_code, "new password", Default::default()).await;
         assert_eq!(receipt.unwrap().version, 3);
+        if version >= 8 {
+            // The password's wrap opens, and so does the code's.
+            assert_eq!(fetch_keys(&client, PASSWORD).await, read_text("account-keys"));
+            let code = RecoveryCode::parse(&read_text("keeper-code")).unwrap();
+            client.reset("keeper", &code, "new password", Default::default()).await.unwrap();
+            assert_eq!(fetch_keys(&client, "new password").await, read_text("account-keys"));
+        }
         assert_eq!(
             client.register("deleted", PASSWORD, Default::default()).await.unwrap().version,
             3
         );
     });
+}
+
+/// Returns the current and the previous key of `keeper`, with their IDs.
+async fn fetch_keys(client: &Client, password: &str) -> String {
+    let request = SessionRequest::default();
+    let login = client.login_with_account_key("keeper", password, &request, Default::default());
+    let AccountKeyStatus::Available { current, previous } = login.await.unwrap().1 else {
+        panic!("keeper has no key");
+    };
+    let format_key =
+        |it: AccountKey| format!("{} {}\n", it.key_id, Digest(*it.key.expose_secret()));
+    std::iter::once(current).chain(previous).map(format_key).collect()
+}
+
+/// Registers `keeper`, and rotates its account key.
+async fn write_keeper(simulation: &Simulation, registrar: &SigningKey) -> (RecoveryCode, String) {
+    let client = simulation.create_client();
+    client.register_with_account_key("keeper", PASSWORD, Default::default()).await.unwrap();
+    let key_id = fetch_keys(&client, PASSWORD).await[..64].parse().unwrap();
+    let (cluster, username) = (simulation.get_cluster(), Username::parse("keeper").unwrap());
+    let (time, lifetime) = (client.get_platform().get_wall_time(), Ticket::DEFAULT_LIFETIME);
+    let ticket = simulation.scheduler.sample(|rng| {
+        Ticket::issue(&cluster, &username, Action::RecoveryCode, registrar, time, lifetime, rng)
+    });
+    let options = WriteOptions { ticket: Some(&ticket.unwrap()), ..Default::default() };
+    let receipt = client.rotate_account_key("keeper", PASSWORD, key_id, options).await.unwrap();
+    (receipt.recovery_code.unwrap(), fetch_keys(&client, PASSWORD).await)
 }
 
 /// A backup has all rows in LMDB, and a new store has them in its log.
@@ -183,8 +223,13 @@ fn is_backup(operator: u8) -> bool {
 /// Writes a cluster in which `alice` has changed her password and is at the guess limit.
 fn write_cluster(directory: &Path) {
     let write_file = |name: &str, bytes: &[u8]| fs::write(directory.join(name), bytes).unwrap();
-    let simulation = Simulation::new(0);
+    let (mut config, registrar) = (SimulationConfig::default(), SigningKey::from_seed(&[7; 32]));
+    config.settings.put_registrar(registrar.get_public_key(), &[Action::RecoveryCode]);
+    let simulation = Simulation::with_config(0, config);
     simulation.block_on(async {
+        let (code, keys) = write_keeper(&simulation, &registrar).await;
+        write_file("keeper-code", code.expose_text().as_bytes());
+        write_file("account-keys", keys.as_bytes());
         let (client, request) = (simulation.create_client(), SessionRequest::default());
         let mut device = DeviceState::default();
         let receipt = client.register("alice", "old password", Default::default()).await.unwrap();

@@ -71,6 +71,7 @@ fn build_state(scripts: [Script; 5], owner_key_count: u8) -> State {
             let (handshake, ke2) = (HandshakeId([0; 16]), Ke2([0; 320]));
             let evaluation = Evaluation { handshake, ke2, argon2_profile: 0, key_epoch: 0 };
             let candidate = matches!(script, Evaluates(_)).then(|| Candidate {
+                is_deferred: false,
                 operator,
                 evaluation,
                 context: Vec::new(),

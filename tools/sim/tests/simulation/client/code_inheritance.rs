@@ -1,6 +1,6 @@
 //! An unconfirmed recovery code outlasts writes that cannot reach its backup.
 
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use splitpass_client_core::{
     Password, PlatformFuture, PlatformRng, RecoveryCode, Registration, Storage, StorageError,
@@ -11,7 +11,7 @@ use splitpass_crypto::{
 };
 use splitpass_protocol::account::{Credential, CredentialHeader, WriteValue};
 use splitpass_protocol::context::build_share_context;
-use splitpass_protocol::message::Purpose;
+use splitpass_protocol::message::Refusal;
 
 use super::recovery_codes::{create_device, get_code_at_login, has_only_device_keys};
 use super::*;
@@ -63,17 +63,11 @@ fn change_that_loses_to_a_new_code_on_its_device_does_not_restore_the_old_key() 
     let fixture = Fixture::new(27);
     let ((phone, _), (laptop, _)) = (create_device(&fixture), create_device(&fixture));
     let old_code = register(&fixture, &phone).unwrap();
-    // The reset commits between the change's first two logins.
-    let (is_change, start_count) = (
-        |it: &StartRequest| matches!(it.purpose, Purpose::Write(_)),
-        Arc::new(AtomicUsize::new(0)),
-    );
-    fixture.delay_requests(move |_, request| {
-        let is_start = matches!(request, Request::Start(start) if is_change(start));
-        delay_if(is_start && start_count.fetch_add(1, Ordering::Relaxed) >= 5, SECOND / 2)
-    });
+    // The reset commits between the change's finish and its value.
+    let is_value = |request: &Request| matches!(request, Request::AuthorizeValue(_));
+    fixture.delay_requests(move |_, request| delay_if(is_value(request), SECOND / 2));
     let reset = async {
-        assert!(fixture.wait_until(SECOND, || fixture.list_starts().len() > 5).await);
+        assert!(fixture.wait_until(SECOND, || !fixture.list_receivers(is_value).is_empty()).await);
         laptop.reset("bob", &old_code, PASSWORD, Default::default()).await.unwrap().recovery_code
     };
     let change = laptop.change_password("bob", PASSWORD, PASSWORD, Default::default());
@@ -95,6 +89,10 @@ fn second_login_of_a_change_does_not_call_the_proved_password_wrong() {
         move |operator, reply| {
             if is_second_login.load(Ordering::Relaxed) {
                 corrupt(operator, reply);
+            }
+            // The refusal of the value causes the second login.
+            if let Ok(Response::Authorize { .. }) = reply.result {
+                reply.result = Err(Refusal::UnknownHandshake);
             }
         },
     );

@@ -239,7 +239,8 @@ fn change_between_the_rounds_is_followed_by_a_new_start() {
     for (new_password, is_ok) in [(PASSWORD, true), (NEW_PASSWORD, false)] {
         let fixture = Fixture::new(9);
         fixture.delay_requests(|_, request| {
-            let is_session = matches!(request, Request::Finish(finish) if finish.expiry.is_none());
+            let is_session =
+                matches!(request, Request::Finish(finish) if finish.account_key.is_none());
             delay_if(is_session, SECOND / 2)
         });
         let (client, request) = (&fixture.client, SessionRequest::default());

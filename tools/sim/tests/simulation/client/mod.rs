@@ -1,9 +1,11 @@
 //! The client's rules: whom it waits for, when it retries, and what it reports.
 #![allow(clippy::unwrap_used)]
 
+mod account_key;
 mod challenges;
 mod cluster_updates;
 mod code_inheritance;
+mod deferred_writes;
 mod device_storage;
 mod equivocation;
 mod inputs;

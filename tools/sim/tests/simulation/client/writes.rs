@@ -42,7 +42,7 @@ fn new_password_is_never_sent_for_evaluation() {
     assert!(fixture.list_starts().is_empty());
     change_password(&fixture, None).unwrap();
     let blinded_elements = Vec::from_iter(fixture.list_starts().iter().map(|start| start.ke1));
-    assert_eq!(blinded_elements, [blinded_elements[0]; 10], "one attempt, with the old password");
+    assert_eq!(blinded_elements, [blinded_elements[0]; 5], "one attempt, with the old password");
 }
 
 #[test]
@@ -115,8 +115,7 @@ fn aborted_write_is_authorized_again() {
         _ => Duration::ZERO,
     });
     assert_eq!(change_password(&fixture, None).unwrap().version, 2);
-    // The first of the three logins only reads the inherited key.
-    assert_eq!(fixture.list_receivers(is_finish).len(), 15);
+    assert_eq!(fixture.list_receivers(is_finish).len(), 10);
 }
 
 #[test]
@@ -173,13 +172,12 @@ fn refused_connections_do_not_show_that_a_write_reached_nobody() {
     fixture.intercept(
         |_, request| delay_if(is_write(request), SECOND / 2),
         move |_, reply| {
-            let is_signature = matches!(reply.result, Ok(Response::Finish(_)));
+            let is_signature = matches!(reply.result, Ok(Response::Authorize { .. }));
             counter.fetch_add(is_signature.into(), Ordering::Relaxed);
         },
     );
     let crash_all = async {
-        // The first login only reads the inherited key.
-        assert!(fixture.wait_until(SECOND, || signature_count.load(Ordering::Relaxed) == 10).await);
+        assert!(fixture.wait_until(SECOND, || signature_count.load(Ordering::Relaxed) == 5).await);
         (1..=5).for_each(|operator| fixture.crash(get_name(operator)));
     };
     let change =

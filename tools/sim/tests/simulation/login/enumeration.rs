@@ -97,6 +97,7 @@ fn finish_without_the_password_fails_alike() {
         let mut guess = prepare_guess(&fixture, username);
         let response = fixture.block_on(guess.request_evaluations(&ALL[..1])).remove(0);
         let request = FinishRequest {
+            account_key: None,
             ticket: None,
             account: guess.request.account,
             handshake: response.expect("served").evaluation.expect("immediate").handshake,

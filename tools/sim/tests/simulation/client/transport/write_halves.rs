@@ -57,8 +57,8 @@ fn change_whose_acknowledgement_waits_for_a_lease_opens_no_connection() {
 
 #[test]
 fn lost_half_is_retransmitted_before_a_retry() {
-    // Two logins and the whole write precede the halves.
-    for lost_counter in [5, 6] {
+    // The three rounds and the whole write precede the halves.
+    for lost_counter in [4, 5] {
         let (fixture, loss_count) = (Fixture::new(2), AtomicUsize::new(0));
         let capture = fixture.intercept_packets(move |network, it| {
             match get_counter(&it) == lost_counter && loss_count.fetch_add(1, Ordering::Relaxed) < 5

@@ -1,0 +1,203 @@
+//! A write in one login, whose third round names the value.
+
+use itertools::Itertools as _;
+use splitpass_crypto::{Digest, SymmetricKey};
+use splitpass_protocol::account::{WriteIntent, WriteKind};
+use splitpass_protocol::account_key::KeyAccess;
+use splitpass_protocol::message::{
+    FinishRequest, KeyPayload, MAX_AUTHORIZATION_LIFETIME, Purpose, Refusal, ValueRequest,
+    ValueTerms,
+};
+use splitpass_protocol::{HandshakeId, Timestamp};
+use splitpass_sim::guesser::{Guess, Guesser, Verdict};
+
+use super::*;
+
+impl Fixture {
+    pub(super) fn send(&self, operator: u8, request: &Request) -> Result<Response, Refusal> {
+        let guesser = Guesser::new(self.get_cluster(), self.create_client_driver());
+        self.block_on(guesser.send_request(get_name(operator).operator, request))
+    }
+
+    pub(super) fn get_expiry(&self) -> Timestamp {
+        self.get_clock(get_name(1)).get_wall_time() + 3 * SECOND
+    }
+
+    /// Opens the envelope with the first three operators, and sends no finish.
+    pub(super) fn prove_password(&self, purpose: Purpose) -> Guess {
+        let guesser = Guesser::new(self.get_cluster(), self.create_client_driver());
+        let mut guess = guesser.prepare_guess(USERNAME, PASSWORD).unwrap();
+        guess.request.purpose = purpose;
+        self.block_on(guess.request_evaluations(&OperatorIndex::ALL[..3]));
+        assert_eq!(self.block_on(guess.test_password()), Verdict::Correct);
+        guess
+    }
+
+    /// Completes both rounds of a deferred change at operator 1.
+    fn defer_change(&self) -> (HandshakeId, SymmetricKey) {
+        let guess = self.prove_password(Purpose::Write(WriteIntent::defer(WriteKind::Change)));
+        let (finish, session_key) = guess.build_finish(get_name(1).operator).unwrap();
+        let (handshake, account_key) = (finish.handshake, Some(KeyAccess::Read));
+        let response = self.send(1, &Request::Finish(FinishRequest { account_key, ..finish }));
+        let Ok(Response::Finish(ciphertext)) = response else { panic!("{response:?}") };
+        assert_eq!(KeyPayload::decrypt(&session_key, &ciphertext).unwrap().signed_statement, None);
+        (handshake, session_key)
+    }
+
+    fn build_value_request(
+        &self,
+        (handshake, key): &(HandshakeId, SymmetricKey),
+        byte: u8,
+    ) -> ValueRequest {
+        let terms = ValueTerms {
+            value_digest: Digest([byte; 32]),
+            expiry: self.get_expiry(),
+            ticket: None,
+        };
+        ValueRequest {
+            account: self.get_account(),
+            handshake: *handshake,
+            mac: terms.compute_mac(key),
+            terms,
+        }
+    }
+
+    fn send_value(&self, request: ValueRequest) -> Result<Response, Refusal> {
+        self.send(1, &Request::AuthorizeValue(request))
+    }
+
+    fn run_change(&self) -> Duration {
+        let change =
+            self.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
+        let (result, duration) = self.measure(change);
+        result.unwrap();
+        duration
+    }
+
+    /// Makes the first `old_count` operators look to clients like nodes of release 0.4.1.
+    fn hide_extensions(&self, old_count: u8) {
+        let requests = Arc::clone(&self.requests);
+        self.network.set_interceptor(move |network, mut call| {
+            let (Host::Client, Ok(mut request)) = (call.source, decode(&call.request)) else {
+                return network.transmit(call);
+            };
+            requests.lock().push((call.destination, Request::clone(&request)));
+            if call.destination.operator.get() > old_count {
+                return network.transmit(call);
+            }
+            match &mut request {
+                Request::Finish(FinishRequest { handshake, account_key: None, .. }) => {
+                    handshake.0[8] ^= 1
+                }
+                Request::Finish(_) | Request::AuthorizeValue(_) => {
+                    panic!("undecodable: {request:?}")
+                }
+                _ => {}
+            }
+            call.request = encode(&request);
+            let response = network.transmit(call).map_ok(|bytes| {
+                let mut reply = decode(&bytes).unwrap();
+                get_evaluation(&mut reply).into_iter().for_each(|it| it.handshake.0[8] ^= 1);
+                encode(&reply)
+            });
+            response.boxed()
+        });
+    }
+}
+
+fn is_value(request: &Request) -> bool {
+    matches!(request, Request::AuthorizeValue(_))
+}
+
+#[test]
+fn change_takes_one_login_at_upgraded_operators_and_two_at_the_others() {
+    let durations = (0..=5).map(|old_count| {
+        let fixture = Fixture::new(1);
+        fixture.hide_extensions(old_count);
+        let duration = fixture.run_change();
+        let start_counts =
+            fixture.list_receivers(|it| matches!(it, Request::Start(_))).into_iter().counts();
+        for operator in 1..=5 {
+            assert_eq!(
+                start_counts[&operator],
+                1 + usize::from(operator <= old_count),
+                "{old_count}"
+            );
+        }
+        assert_eq!(fixture.list_receivers(is_value).len(), usize::from(5 - old_count));
+        assert!(fixture.list_starts().iter().map(|start| start.ke1).all_equal());
+        fixture.block_on(fixture.client.wait_until_idle());
+        assert_eq!([1, 2, 3, 4, 5].map(|operator| fixture.count_attempts(operator)), [0; 5]);
+        fixture.log_in(NEW_PASSWORD).0.unwrap();
+        duration
+    });
+    let durations: Vec<_> = durations.collect();
+    assert!(durations[2] + ROUND_TRIP / 2 < durations[3], "{durations:?}");
+}
+
+#[test]
+fn operators_that_fall_silent_after_their_finish_cost_no_retry() {
+    let fixture = Fixture::new(2);
+    fixture.delay_requests(|operator, request| match operator {
+        1 | 2 => delay_if(is_value(request), NEVER),
+        3 => Duration::ZERO,
+        _ => delay_if(!matches!(request, Request::Write(_)), 2 * ROUND_TRIP),
+    });
+    fixture.run_change();
+    assert_eq!(fixture.list_starts().len(), 5);
+}
+
+#[test]
+fn handshake_authorizes_one_value_and_only_with_its_mac() {
+    let fixture = Fixture::new(3);
+    let session = fixture.defer_change();
+    let request = fixture.build_value_request(&session, 1);
+    let mut forged = [request.clone(), request.clone()];
+    forged[0].terms.value_digest.0[0] ^= 1;
+    forged[1].terms.expiry.0 += 1;
+    for request in forged {
+        assert_eq!(fixture.send_value(request), Err(Refusal::InvalidProof));
+    }
+    let other_account = ValueRequest { account: AccountId([1; 32]), ..request.clone() };
+    assert_eq!(fixture.send_value(other_account), Err(Refusal::UnknownHandshake));
+    let Ok(Response::Authorize { authorization, .. }) = fixture.send_value(request) else {
+        panic!("refused")
+    };
+    assert_eq!(
+        authorization.intent,
+        WriteIntent { kind: WriteKind::Change, value_digest: Digest([1; 32]) }
+    );
+    let request = fixture.build_value_request(&session, 2);
+    assert_eq!(fixture.send_value(request), Err(Refusal::UnknownHandshake));
+}
+
+#[test]
+fn value_is_refused_after_four_seconds_or_after_a_write() {
+    let fixture = Fixture::new(4);
+    let session = fixture.defer_change();
+    fixture.advance_time(MAX_AUTHORIZATION_LIFETIME);
+    let request = fixture.build_value_request(&session, 1);
+    assert_eq!(fixture.send_value(request), Err(Refusal::UnknownHandshake));
+
+    let session = fixture.defer_change();
+    assert!(fixture.run_change() < SECOND);
+    let request = fixture.build_value_request(&session, 1);
+    assert_eq!(fixture.send_value(request), Err(Refusal::UnknownHandshake));
+}
+
+#[test]
+fn value_is_refused_while_a_reset_is_pending() {
+    let fixture = Fixture::new(5);
+    let client = &fixture.client;
+    fixture.block_on(client.delete(USERNAME, PASSWORD, Default::default())).unwrap();
+    let receipt =
+        fixture.block_on(client.register(USERNAME, PASSWORD, Default::default())).unwrap();
+    let (code, session) = (receipt.recovery_code.unwrap(), fixture.defer_change());
+    fixture.delay_requests(|_, request| delay_if(matches!(request, Request::Write(_)), NEVER));
+    let reset = Box::pin(client.reset(USERNAME, &code, NEW_PASSWORD, Default::default()));
+    drop(fixture.block_on(futures::future::select(reset, Box::pin(fixture.sleep(SECOND)))));
+    assert_eq!(
+        fixture.send_value(fixture.build_value_request(&session, 1)),
+        Err(Refusal::ResetPending)
+    );
+}
