@@ -176,3 +176,5 @@ Rationed connections, writes in halves and pages of `cluster.json` raised the ar
 
 Placements, peers' statuses, batched session checks, the order of claims and the refresh's connection raised it to 403 KB, and the limit to 405 KB. Replacing the `Debug` code of error types by a trap
 saved 0.6 KB. The messages of removed panics are still in the data, about 3 KB before compression: the linked module does not say where each ends.
+
+The account key and the third round of a change raised it to 413.4 KB, and the limit to 414 KB. Every change and reset must pass a key on, so a page cannot leave that code out.
