@@ -370,7 +370,7 @@ function defineTests(database: DatabaseName): void {
   it("answers userinfo calls beside a token with a NUL character in its claims", async () => {
     const agent = await deployment.logIn(await deployment.createUser());
     const tokens = [await agent.obtainTokens()];
-    for (const acr_values of ["\0", "\\u"]) {
+    for (const acr_values of ["\0", "\\u"].map((it) => `urn:splitpass:acr:password ${it}`)) {
       tokens.push(await agent.redeem(await agent.authorize({ acr_values })));
     }
     const listStatuses = async (token: Tokens) => {
