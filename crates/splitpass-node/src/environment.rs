@@ -12,6 +12,9 @@ use super::{PeerRequestClass, TableScale};
 /// The largest encoded request or response between nodes.
 pub const MAX_PEER_MESSAGE_BYTES: usize = 8 << 20;
 
+/// See [`Environment::get_min_slice_record_count`].
+pub const MIN_SLICE_RECORD_COUNT: u64 = 448;
+
 /// Everything nondeterministic that a node uses, apart from its [`splitpass_protocol::store::Store`].
 pub trait Environment: Send + Sync + 'static {
     /// Returns the time since an arbitrary start. It never steps, and may stop during a suspension.
@@ -45,6 +48,12 @@ pub trait Environment: Send + Sync + 'static {
     /// Returns how much of their full capacities the tables in memory may have.
     fn get_table_scale(&self) -> TableScale {
         TableScale::default()
+    }
+
+    /// A slice of a download has from this to twice as many records, or is one bucket. A smaller partition
+    /// is only compared. A simulation lowers it, so that its few accounts are downloaded.
+    fn get_min_slice_record_count(&self) -> u64 {
+        MIN_SLICE_RECORD_COUNT
     }
 
     /// Runs `task` in the background until it completes or the node stops.

@@ -53,7 +53,9 @@ pub use splitpass_protocol::store::StoreOrigin;
 use splitpass_protocol::store::{Store, StoreError};
 use splitpass_protocol::{NodeId, OperatorIndex};
 
-pub use self::environment::{AuditError, Environment, MAX_PEER_MESSAGE_BYTES, NetworkError};
+pub use self::environment::{
+    AuditError, Environment, MAX_PEER_MESSAGE_BYTES, MIN_SLICE_RECORD_COUNT, NetworkError,
+};
 pub use self::pacer::yield_to_scheduler;
 pub use self::peer::{PeerError, PeerRequest, PeerRequestClass};
 pub use self::pipeline::{Ingress, Job, Responder};

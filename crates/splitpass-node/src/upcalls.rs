@@ -1,5 +1,7 @@
 //! Everything that a module uses of a higher one, by caller. See the table in the crate's root.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use splitpass_protocol::account::Instance;
 use splitpass_protocol::store::StoreError;
 
@@ -40,4 +42,15 @@ pub(crate) fn is_ready(node: &Node) -> bool {
 /// For `ownership`: a peer tells the destination of a move whether a copy from it would add to a lag.
 pub(crate) fn is_lagging(node: &Node) -> bool {
     node.get_load_history().lag_s > 0
+}
+
+/// For `repair`: a download spares a node whose logins need its processor.
+pub(crate) fn is_busy(node: &Node) -> bool {
+    node.is_backlogged.load(Relaxed)
+        || node.load_monitor.lock().is_busy(node.environment.get_monotonic_time())
+}
+
+/// For `takeover`: a node that a balancer has relieved deletes its moved partitions slowly.
+pub(crate) fn has_lagged_recently(node: &Node) -> bool {
+    node.load_monitor.lock().has_lagged_recently(node.environment.get_monotonic_time())
 }

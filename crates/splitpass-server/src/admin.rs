@@ -94,6 +94,14 @@ pub enum AdminRequest {
         /// [`OutdatedAccounts::next`] of the previous page.
         after: Option<AccountId>,
     },
+    /// Copies another node's partitions, which that keeps serving. Answered at once by
+    /// [`AdminResponse::Done`].
+    StagePartitions {
+        /// The partitions.
+        partitions: Vec<Partition>,
+        /// The most records per second from each other operator.
+        max_rate: u32,
+    },
 }
 
 /// The response to an [`AdminRequest`].
@@ -260,6 +268,9 @@ async fn serve_request(
             server.store.wait_until_durable(server.store.get_written_position()).await?;
             return Ok(get_cluster());
         }
+        AdminRequest::StagePartitions { partitions, max_rate } => {
+            server.node.stage_partitions(&partitions, max_rate)?;
+        }
         AdminRequest::Reload => server.reload()?,
         AdminRequest::ApproveReset { account, reset_key, lifetime_s } => {
             server.node.approve_reset(account, reset_key, Duration::from_secs(lifetime_s)).await?
@@ -378,6 +389,7 @@ impl AdminRequest {
             Self::GetStatus
             | Self::GetReport
             | Self::SurveyMove(..)
+            | Self::StagePartitions { .. }
             | Self::Describe
             | Self::CatchUp
             | Self::ReplicateShares

@@ -100,6 +100,11 @@ impl<'a> SimulatedBalancer<'a> {
         self.balancer.plan_round(&self.administrator, simulation.scheduler.get_elapsed_time()).await
     }
 
+    /// Has the plan's destinations begin their copies.
+    pub async fn begin_stagings(&self, plan: &Plan) {
+        self.balancer.begin_stagings(&self.administrator, plan).await;
+    }
+
     /// Returns whether a node has taken a new placement.
     pub async fn publish_plan(&mut self, plan: &Plan) -> bool {
         let keys = self.administrator.simulation.get_keys(self.administrator.operator);
@@ -110,6 +115,7 @@ impl<'a> SimulatedBalancer<'a> {
     pub async fn watch_nodes(mut self) {
         loop {
             let plan = self.plan_round().await;
+            self.begin_stagings(&plan).await;
             self.publish_plan(&plan).await;
         }
     }
@@ -160,6 +166,18 @@ impl Administrator for SimulatedAdministrator<'_> {
         let survey =
             move |node: Arc<Node>| async move { node.survey_move(source, &partitions).await.ok() };
         self.call_node(node, survey).await
+    }
+
+    async fn stage_partitions(
+        &self,
+        node: &NodeAddress,
+        partitions: &[Partition],
+        max_rate: u32,
+    ) -> Option<()> {
+        let partitions = partitions.to_vec();
+        let stage =
+            move |node: Arc<Node>| async move { node.stage_partitions(&partitions, max_rate).ok() };
+        self.call_node(node, stage).await
     }
 
     async fn update_cluster(&self, node: &NodeAddress, cluster: &Cluster) -> Option<()> {

@@ -9,7 +9,7 @@ use splitpass_protocol::cluster::{
 };
 use splitpass_protocol::{NodeId, OperatorIndex, Partition};
 
-use super::{MoveSurvey, NodeReport, Obstacle, Plan, Policy, Reason, plan_moves};
+use super::{Move, MoveSurvey, NodeReport, Obstacle, Plan, Policy, Reason, plan_moves};
 
 /// The pause between two rounds.
 pub const ROUND_INTERVAL: Duration = Duration::from_secs(2);
@@ -29,6 +29,14 @@ pub trait Administrator {
         source: NodeId,
         partitions: &[Partition],
     ) -> impl Future<Output = Option<MoveSurvey>>;
+
+    /// Calls [`crate::Node::stage_partitions`].
+    fn stage_partitions(
+        &self,
+        node: &NodeAddress,
+        partitions: &[Partition],
+        max_rate: u32,
+    ) -> impl Future<Output = Option<()>>;
 
     /// Calls [`crate::Node::update_cluster`].
     fn update_cluster(
@@ -97,25 +105,33 @@ impl Balancer {
         let mut plan =
             plan_moves(&self.cluster, self.operator, &self.reports, &dead_nodes, &self.policy);
 
-        let moves = std::mem::take(&mut plan.moves);
-        let results = join_all(moves.iter().map(async |it| {
-            if it.reason == Reason::Cancellation {
-                return Ok(());
-            }
-            let node = self.get_address(it.destination);
-            let survey = administrator.survey_move(node, it.source, &it.partitions).await;
-            let report = self.reports.iter().find(|report| report.node == it.source);
-            let lag_s = report.map_or(0, |report| report.load.lag_s);
-            it.check_survey(survey.ok_or(Obstacle::Disputed)?, lag_s, &self.policy)
-        }));
-        for (result, planned) in results.await.into_iter().zip(&moves) {
-            match result {
-                Ok(()) => plan.moves.push(planned.clone()),
-                Err(_) if planned.reason == Reason::Return => {}
-                Err(obstacle) => _ = plan.obstacles.insert(planned.source, obstacle),
+        let intended_moves = plan.stagings.iter().map(|it| &it.intended_move);
+        let all_moves = Vec::from_iter(plan.moves.iter().chain(intended_moves).cloned());
+        let results =
+            join_all(all_moves.iter().map(|it| self.survey_move(administrator, it))).await;
+        for (result, planned) in results.into_iter().zip(&all_moves) {
+            let Err(obstacle) = result else { continue };
+            plan.moves.retain(|it| it != planned);
+            plan.stagings.retain(|it| it.intended_move != *planned);
+            if planned.reason != Reason::Return {
+                plan.obstacles.insert(planned.source, obstacle);
             }
         }
         plan
+    }
+
+    /// Has the destinations of the last round's `plan` begin their copies. The next round repeats those
+    /// that fail.
+    pub async fn begin_stagings(&self, administrator: &impl Administrator, plan: &Plan) {
+        join_all(plan.stagings.iter().map(|staging| {
+            let Move { destination, partitions, .. } = &staging.intended_move;
+            administrator.stage_partitions(
+                self.get_address(*destination),
+                partitions,
+                staging.max_rate,
+            )
+        }))
+        .await;
     }
 
     /// Signs the placement for the last round's `plan`, and gives it to the nodes that it concerns.
@@ -141,6 +157,21 @@ impl Balancer {
             self.cluster = cluster;
         }
         Ok(is_taken)
+    }
+
+    async fn survey_move(
+        &self,
+        administrator: &impl Administrator,
+        planned: &Move,
+    ) -> Result<(), Obstacle> {
+        if planned.reason == Reason::Cancellation {
+            return Ok(());
+        }
+        let node = self.get_address(planned.destination);
+        let survey = administrator.survey_move(node, planned.source, &planned.partitions).await;
+        let report = self.reports.iter().find(|report| report.node == planned.source);
+        let lag_s = report.map_or(0, |report| report.load.lag_s);
+        planned.check_survey(survey.ok_or(Obstacle::Disputed)?, lag_s, &self.policy)
     }
 
     /// Replaces the balancer's `cluster.json` with the nodes' newest, so that it never publishes a link of

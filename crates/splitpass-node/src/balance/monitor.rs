@@ -13,6 +13,10 @@ const MAX_GAP: Duration = Duration::from_secs(5);
 const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(25);
 const MAX_DROPPED_FRACTION: f32 = 0.01;
 const MAX_UTILIZATION: f32 = 0.9;
+/// Above this average utilization, a node has no time to spare for a download.
+const BUSY_UTILIZATION: f32 = 0.8;
+/// For how long a lag counts as recent.
+const LAG_MEMORY: Duration = Duration::from_secs(600);
 /// Each sample contributes this share to the averages.
 const AVERAGE_WEIGHT: f32 = 0.3;
 /// The same for the long average of the utilization.
@@ -56,6 +60,7 @@ pub(crate) struct LoadMonitor {
     sample_time: Option<Duration>,
     /// The first and the last lagging sample of the current lag.
     lag_times: Option<(Duration, Duration)>,
+    last_lag_time: Option<Duration>,
     health_start: Duration,
     connection_start: Duration,
     stability_start: Duration,
@@ -103,7 +108,7 @@ impl LoadMonitor {
             || self.utilization > MAX_UTILIZATION
         {
             self.lag_times = Some((self.lag_times.map_or(now, |(first, _)| first), now));
-            self.health_start = now;
+            (self.last_lag_time, self.health_start) = (Some(now), now);
         }
         let count_seconds = |duration: Duration| duration.as_secs() as u32;
         self.history = LoadHistory {
@@ -114,6 +119,16 @@ impl LoadMonitor {
             utilization: self.utilization.max(self.long_utilization),
             dropped_fraction: update_average(self.history.dropped_fraction, dropped_fraction),
         };
+    }
+
+    /// Returns whether the last sample lags, or the workers have little idle time.
+    pub(crate) fn is_busy(&self, now: Duration) -> bool {
+        self.sample_time.is_some_and(|time| now <= time + MAX_GAP)
+            && (self.last_lag_time == self.sample_time || self.utilization > BUSY_UTILIZATION)
+    }
+
+    pub(crate) fn has_lagged_recently(&self, now: Duration) -> bool {
+        self.last_lag_time.is_some_and(|time| now < time + LAG_MEMORY)
     }
 
     /// After a pause, the history is empty until the next sample.

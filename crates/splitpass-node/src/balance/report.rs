@@ -33,6 +33,8 @@ pub struct NodeReport {
     pub awaited_ranges: Vec<ShardRange>,
     /// The nodes in `awaited_ranges` that have not answered its heartbeats for 20 s.
     pub unreachable_nodes: Vec<NodeId>,
+    /// The partitions of other nodes that it copies or has copied, and whether their copy is complete.
+    pub staged_ranges: Vec<(PartitionRange, bool)>,
     /// Its load.
     pub load: LoadHistory,
     /// Its disk.
@@ -68,7 +70,8 @@ impl Node {
         );
     }
 
-    pub(crate) fn get_load_history(&self) -> LoadHistory {
+    /// Returns the summary of the recorded load.
+    pub fn get_load_history(&self) -> LoadHistory {
         self.load_monitor.lock().get_history(self.environment.get_monotonic_time())
     }
 
@@ -94,6 +97,7 @@ impl Node {
                 .filter(|id| self.measure_silence(self.operator, *id) >= MAX_SIBLING_SILENCE)
                 .collect(),
             awaited_ranges,
+            staged_ranges: PartitionRange::coalesce(self.list_staged_partitions()),
             load: self.get_load_history(),
             disk,
         }

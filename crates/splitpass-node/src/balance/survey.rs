@@ -44,8 +44,9 @@ impl Node {
         for &partition in partitions {
             PartitionRange::from_partition(partition).validate(&cluster)?;
             for peer in self.operator.iter_peers() {
-                let holder = self.get_holder(&cluster, peer, partition);
-                groups.entry((peer, holder.id)).or_insert((holder, Vec::new())).1.push(partition);
+                // This node has no claims of partitions that it does not hold, and so knows no holder.
+                let owner = cluster.get_owner(peer, partition);
+                groups.entry((peer, owner.id)).or_insert((owner, Vec::new())).1.push(partition);
             }
         }
         let inspect = async |operator, address, partitions| {

@@ -55,6 +55,7 @@ impl Fixture {
                 served_ranges: partitions.into_iter().map(PartitionRange::from_partition).collect(),
                 awaited_ranges: Vec::new(),
                 unreachable_nodes: Vec::new(),
+                staged_ranges: Vec::new(),
                 disk: DiskUsage { database_bytes: 10 << 30, available_bytes: 100 << 30 },
             }
         };
@@ -88,7 +89,21 @@ impl Fixture {
         counts
     }
 
+    /// Has the destinations stage what the next plan says. Returns their numbers and counts.
+    fn stage_partitions(&mut self, is_copied: bool) -> Vec<(u16, usize)> {
+        let plan = self.plan_moves(&[]);
+        let stage = |Staging { intended_move: Move { destination, partitions, .. }, .. }| {
+            let ranges =
+                partitions.iter().map(|it| (PartitionRange::from_partition(*it), is_copied));
+            self.get_report(destination.0).staged_ranges.extend(ranges);
+            (destination.0, partitions.len())
+        };
+        plan.stagings.into_iter().map(stage).collect()
+    }
+
+    /// Stages all that it can, and switches it.
     fn run_round(&mut self, dead_nodes: &[u16]) -> Vec<usize> {
+        while dead_nodes.is_empty() && !self.stage_partitions(true).is_empty() {}
         let plan = self.plan_moves(dead_nodes);
         self.publish_plan(&plan);
         self.complete_moves();
@@ -97,19 +112,119 @@ impl Fixture {
 }
 
 #[test]
-fn a_slow_node_is_relieved_in_steps_that_shrink_with_the_room_and_keeps_one_partition() {
+fn a_slow_node_keeps_what_it_can_serve_and_at_least_one_partition() {
     let mut fixture = Fixture::new(6);
     fixture.get_report(1).load = LoadHistory { lag_s: 29, ..SLOW_LOAD };
-    assert!(fixture.plan_moves(&[]).moves.is_empty());
-    fixture.get_report(1).load = SLOW_LOAD;
-    fixture.get_report(2).load.utilization = 0.55;
-    assert_eq!(fixture.run_round(&[]), [56, 104, 110, 110, 110, 110]);
-    for expected_count in [28, 14, 7, 3, 1] {
+    assert!(fixture.plan_moves(&[]).is_empty());
+    fixture.get_report(1).load = LoadHistory { dropped_fraction: 0.3, ..SLOW_LOAD };
+    fixture.get_report(2).load.utilization = 0.68;
+    assert_eq!(fixture.run_round(&[]), [37, 102, 116, 115, 115, 115]);
+    for expected_count in [9, 2, 1] {
         fixture.get_report(1).load = SLOW_LOAD;
         assert_eq!(fixture.run_round(&[])[0], expected_count);
     }
     fixture.get_report(1).load = SLOW_LOAD;
-    assert_eq!(fixture.plan_moves(&[]).moves, []);
+    assert!(fixture.plan_moves(&[]).is_empty());
+}
+
+#[test]
+fn all_siblings_copy_at_once_and_each_gets_more_when_it_has_nearly_finished() {
+    let mut fixture = Fixture::new(6);
+    fixture.get_report(1).load = SLOW_LOAD;
+    let plan = fixture.plan_moves(&[]);
+    assert!(plan.moves.is_empty() && plan.stagings.iter().all(|it| it.max_rate == 14_000 / 5));
+    assert_eq!(fixture.stage_partitions(false), [(2, 4), (3, 4), (4, 4), (5, 4), (6, 4)]);
+    let plan = fixture.plan_moves(&[]);
+    assert!(plan.is_empty() && plan.is_unsettled && plan.obstacles.is_empty());
+
+    // Its copy has cost it a lagging sample, and its last switch is not complete.
+    let report = fixture.get_report(3);
+    report.staged_ranges[..2].iter_mut().for_each(|range| range.1 = true);
+    (report.load.health_s, report.load.stability_s, report.is_ready) = (2, 0, false);
+    assert_eq!(fixture.stage_partitions(false), [(3, 4)]);
+}
+
+#[test]
+fn only_complete_copies_are_switched_while_their_reason_persists() {
+    let edits: [(fn(&mut Fixture), _); 8] = [
+        (|_| {}, 4),
+        (|it| it.get_report(1).load = LoadHistory { health_s: 29, ..HEALTHY_LOAD }, 4),
+        (|it| it.get_report(1).load = LoadHistory { health_s: 30, ..HEALTHY_LOAD }, 0),
+        (|it| it.get_report(1).load = LoadHistory { stability_s: 9, ..Default::default() }, 0),
+        (|it| it.get_report(1).load.stability_s = 3, 0),
+        (|it| it.get_report(2).staged_ranges[0].1 = false, 3),
+        (|it| it.get_report(2).load.lag_s = 1, 0),
+        (|it| it.get_report(2).is_ready = false, 0),
+    ];
+    for (index, (edit, expected_count)) in edits.into_iter().enumerate() {
+        let mut fixture = Fixture::new(2);
+        fixture.get_report(1).load = SLOW_LOAD;
+        fixture.stage_partitions(true);
+        edit(&mut fixture);
+        let counts = fixture.plan_moves(&[]).moves.into_iter().map(|it| it.partitions.len());
+        assert_eq!(counts.sum::<usize>(), expected_count, "{index}");
+    }
+}
+
+#[test]
+fn partitions_that_two_balancers_have_staged_move_once_and_one_stays() {
+    let mut fixture = Fixture::new(3);
+    fixture.get_report(1).load = SLOW_LOAD;
+    let build_range = |last| (PartitionRange { first: Partition(0), last: Partition(last) }, true);
+    fixture.get_report(2).staged_ranges = vec![build_range(59)];
+    fixture.get_report(3).staged_ranges = vec![build_range(99)];
+    assert_eq!(fixture.run_round(&[]), [1, 160, 139]);
+}
+
+#[test]
+fn two_operators_begin_at_different_partitions_of_a_range() {
+    let mut fixture = Fixture::new(2);
+    fixture.get_report(1).load = SLOW_LOAD;
+    let [first, second] = [0, 1].map(|offset| {
+        let (operator, policy) = (OperatorIndex::ALL[offset], Policy::default());
+        let mut plan =
+            plan_moves(&fixture.cluster, operator, &fixture.reports, &[].into(), &policy);
+        plan.stagings.remove(0).intended_move.partitions[0].0
+    });
+    assert_eq!((first, second), (96, 76));
+}
+
+#[test]
+fn a_dead_nodes_successor_needs_no_longer_a_health_than_the_silence() {
+    let mut fixture = Fixture::new(2);
+    fixture.reports.remove(0);
+    fixture.get_report(2).load.health_s = 5;
+    let policy = Policy { silence_s: 5, ..Policy::default() };
+    let plan =
+        plan_moves(&fixture.cluster, OPERATOR, &fixture.reports, &[NodeId(1)].into(), &policy);
+    assert_eq!(plan.moves.len(), 1);
+}
+
+#[test]
+fn an_idle_node_takes_a_dead_nodes_partitions_at_once_unless_it_has_none() {
+    let mut fixture = Fixture::new(2);
+    fixture.get_report(2).load.utilization = 0.0;
+    assert_eq!(fixture.run_round(&[1]), [0, 200]);
+    fixture.time_s += 7200;
+    fixture.complete_moves();
+    assert_eq!(fixture.run_round(&[2]), [7, 193]);
+}
+
+#[test]
+fn a_slow_node_keeps_the_partitions_that_it_has_taken_from_a_dead_one() {
+    let mut fixture = Fixture::new(3);
+    fixture.replace_nodes(&[1]);
+    fixture.get_report(2).load = SLOW_LOAD;
+    fixture.get_report(3).load.utilization = 0.1;
+    // As if it had been staged before the loss was listed.
+    let lost_partition = fixture.cluster.list_partitions(OPERATOR, NodeId(2))[0];
+    fixture
+        .get_report(3)
+        .staged_ranges
+        .push((PartitionRange::from_partition(lost_partition), true));
+    fixture.run_round(&[]);
+    let partitions = fixture.cluster.list_partitions(OPERATOR, NodeId(2));
+    assert!(partitions.len() == 50 && partitions.iter().all(|it| it.0 < 100), "{partitions:?}");
 }
 
 #[test]
@@ -118,7 +233,7 @@ fn a_node_that_is_hardly_slower_than_its_siblings_must_lag_for_two_minutes() {
         let mut fixture = Fixture::new(3);
         fixture.reports.iter_mut().for_each(|report| report.load.utilization = 0.5);
         fixture.get_report(1).load = LoadHistory { lag_s, dropped_fraction: 0.12, ..SLOW_LOAD };
-        assert_eq!(fixture.plan_moves(&[]).moves.is_empty(), expected);
+        assert_eq!(fixture.plan_moves(&[]).is_empty(), expected);
     }
 }
 
@@ -126,7 +241,7 @@ fn a_node_that_is_hardly_slower_than_its_siblings_must_lag_for_two_minutes() {
 fn a_lag_that_has_ended_with_the_last_move_causes_no_other() {
     let mut fixture = Fixture::new(3);
     fixture.get_report(1).load = LoadHistory { health_s: 4, stability_s: 5, ..SLOW_LOAD };
-    assert_eq!(fixture.plan_moves(&[]).moves, []);
+    assert!(fixture.plan_moves(&[]).is_empty());
 }
 
 #[test]
@@ -145,7 +260,7 @@ fn no_move_starts_while_no_sibling_has_room() {
             let mut fixture = Fixture::new(3);
             fixture.get_report(1).load = SLOW_LOAD;
             fixture.reports[1..].iter_mut().for_each(edit);
-            assert_eq!(fixture.plan_moves(dead_nodes).moves, [], "{index}");
+            assert!(fixture.plan_moves(dead_nodes).is_empty(), "{index}");
         }
     }
 }
@@ -163,12 +278,12 @@ fn a_destination_takes_only_what_its_cpu_and_disk_hold() {
 fn partitions_return_after_ten_healthy_minutes_unless_the_node_is_still_slow() {
     let mut fixture = Fixture::new(3);
     fixture.get_report(1).load = SLOW_LOAD;
-    assert_eq!(fixture.run_round(&[]), [80, 110, 110]);
-    assert_eq!(fixture.plan_moves(&[]).moves, []);
+    assert_eq!(fixture.run_round(&[]), [25, 138, 137]);
+    assert!(fixture.plan_moves(&[]).is_empty());
     fixture.get_report(1).load = LoadHistory { health_s: 600, utilization: 0.7, ..HEALTHY_LOAD };
-    assert_eq!(fixture.plan_moves(&[]).moves, []);
+    assert!(fixture.plan_moves(&[]).is_empty());
     fixture.complete_moves();
-    for expected_count in [92, 100] {
+    for expected_count in (29..100).step_by(4).chain([100]) {
         fixture.get_report(1).load.health_s = 600;
         assert_eq!(fixture.run_round(&[])[0], expected_count);
     }
@@ -186,7 +301,7 @@ fn a_partition_is_taken_from_a_dead_node_once_per_guess_window() {
     assert_eq!((plan.moves.len(), plan.obstacles[&NodeId(2)]), (0, Obstacle::RecentLoss));
     fixture.complete_moves();
     fixture.get_report(1).load.health_s = 600;
-    assert_eq!(fixture.plan_moves(&[]).moves, []);
+    assert!(fixture.plan_moves(&[]).is_empty());
     fixture.time_s += 3600 + 90 + 61;
     fixture.complete_moves();
     assert_eq!(fixture.replace_nodes(&[1, 2])[1], 0);
@@ -221,11 +336,14 @@ fn a_move_to_a_node_that_is_silent_or_cannot_forward_is_cancelled() {
     for edit in edits {
         let mut fixture = Fixture::new(2);
         fixture.get_report(1).load = SLOW_LOAD;
+        fixture.stage_partitions(true);
         let plan = fixture.plan_moves(&[]);
         fixture.publish_plan(&plan);
         assert_eq!(fixture.plan_moves(&[]).moves, []);
         edit(&mut fixture);
-        assert_eq!(fixture.run_round(&[]), [100, 100]);
+        let plan = fixture.plan_moves(&[]);
+        fixture.publish_plan(&plan);
+        assert_eq!(fixture.cluster.list_partitions(OPERATOR, NodeId(1)).len(), 100);
     }
 }
 
@@ -236,5 +354,5 @@ fn nothing_moves_during_an_administrators_resharding() {
     let range = ShardRange { first: Partition(200), last: Partition(200), node: NodeId(3) };
     fixture.get_report(2).awaited_ranges.push(range);
     let plan = fixture.plan_moves(&[]);
-    assert_eq!((plan.moves.len(), plan.obstacles[&NodeId(1)]), (0, Obstacle::Resharding));
+    assert_eq!((plan.is_empty(), plan.obstacles[&NodeId(1)]), (true, Obstacle::Resharding));
 }

@@ -108,6 +108,8 @@ struct SlotState {
     serving_start: Duration,
     /// The epoch under which this store served until another node fenced it, while it has all its data.
     fenced_epoch: Option<u32>,
+    /// Whether the node copies or keeps the records for a move that is not yet published.
+    is_staged: bool,
     row: PartitionRow,
 }
 
@@ -195,7 +197,7 @@ impl Slot {
         if row.data != DataState::Complete {
             state.is_first_claim = [false; OPERATOR_COUNT];
         } else {
-            state.loss_accepted_until = Duration::ZERO;
+            (state.loss_accepted_until, state.is_staged) = (Duration::ZERO, false);
         }
         self.data.store(row.data as u8, SeqCst);
         state.row = row;
@@ -252,13 +254,31 @@ impl PartitionGuard<'_> {
     /// Fails unless the node holds the whole partition or is to serve it. A transfer that outlasts
     /// a move would otherwise leave records that nothing deletes.
     pub(crate) fn admit_records(&mut self) -> Result<(), Refusal> {
-        if self.state.row.data == DataState::Complete {
+        if self.state.row.data == DataState::Complete || self.state.is_staged {
             Ok(())
         } else if self.node.is_assigned(&self.node.get_cluster(), self.partition) {
             Ok(self.set_data_state(DataState::Incomplete)?)
         } else {
             self.check_serving().map(drop)
         }
+    }
+
+    /// Returns false unless the partition is absent. A fenced owner thus keeps what its successor needs.
+    pub(crate) fn begin_staging(&mut self) -> Result<bool, StoreError> {
+        let is_absent = self.state.row.data == DataState::Absent;
+        if is_absent {
+            self.set_data_state(DataState::Incomplete)?;
+            self.state.is_staged = true;
+        }
+        Ok(is_absent)
+    }
+
+    pub(crate) fn end_staging(&mut self) {
+        self.state.is_staged = false;
+    }
+
+    pub(crate) fn is_staged(&self) -> bool {
+        self.state.is_staged
     }
 
     /// Returns the epoch under which this store last served, if it still holds everything that it

@@ -1,6 +1,5 @@
 //! The one path by which a record enters the store: commits, repair, rebuilds and preloads.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use splitpass_crypto::Digest;
@@ -121,34 +120,40 @@ pub(crate) async fn adopt_in_chunks(
     Ok(adopted_count)
 }
 
-/// Deletes the records and undecided instances of `partition`, which this node does not serve.
-pub(crate) async fn delete_partition(
-    node: &Arc<Node>,
+/// Deletes the records and undecided instances of `partition`, which this node does not serve. It awaits
+/// `pause` after each chunk, and returns false as soon as that does.
+pub(crate) async fn delete_partition<F: Future<Output = bool>>(
+    node: &Node,
     partition: Partition,
-) -> Result<(), StoreError> {
-    let accounts = partition.get_account_range(node.get_cluster().get_settings().partition_count);
-    let (first_key, last_key) = (&accounts.start().0, &accounts.end().0);
+    pause: impl Fn() -> F,
+) -> Result<bool, StoreError> {
     loop {
         node.store.wait_for_capacity().await;
-        {
-            let _guard = node.lock_account(accounts.start());
-            let mut changes = RecordBatch::new(node);
-            for (account, row) in RecordRow::scan(node, &accounts, DELETION_CHUNK_SIZE)? {
-                changes.replace_record(&account, Some(&row), None);
-            }
-            if changes.batch.0.is_empty() {
-                let table = Table::Instances;
-                for (key, _) in node.store.scan(table, first_key, last_key, DELETION_CHUNK_SIZE)? {
-                    changes.batch.delete(table, &key);
-                }
-            }
-            if changes.batch.0.is_empty() {
-                return Ok(());
-            }
-            changes.commit()?;
+        if !delete_chunk(node, partition)? {
+            return Ok(true);
+        } else if !pause().await {
+            return Ok(false);
         }
-        node.yield_to_logins().await;
     }
+}
+
+/// Returns false if no row was left.
+fn delete_chunk(node: &Node, partition: Partition) -> Result<bool, StoreError> {
+    let accounts = partition.get_account_range(node.get_cluster().get_settings().partition_count);
+    let (first_key, last_key) = (&accounts.start().0, &accounts.end().0);
+    let _guard = node.lock_account(accounts.start());
+    let mut changes = RecordBatch::new(node);
+    for (account, row) in RecordRow::scan(node, &accounts, DELETION_CHUNK_SIZE)? {
+        changes.replace_record(&account, Some(&row), None);
+    }
+    if changes.batch.0.is_empty() {
+        let table = Table::Instances;
+        for (key, _) in node.store.scan(table, first_key, last_key, DELETION_CHUNK_SIZE)? {
+            changes.batch.delete(table, &key);
+        }
+    }
+    let has_rows = !changes.batch.0.is_empty();
+    changes.commit().map(|()| has_rows)
 }
 
 pub(crate) fn prepare_records<'a>(

@@ -23,7 +23,7 @@ use splitpass_protocol::store::StoreError;
 use splitpass_protocol::{AccountId, NodeId, OperatorIndex};
 
 pub(super) use self::compare::copy_partition;
-pub(super) use self::download::download_partition;
+pub(super) use self::download::{download_partition, prefetch_partition};
 pub(super) use self::follower::read_feeds;
 pub(super) use self::handover::hand_over_records;
 pub(super) use self::replacement::replace_partial_records;
@@ -118,7 +118,7 @@ pub enum PeerResponse {
     Attestation(Attestation, OperatorSignature),
     /// What a download must know to spare the node.
     Load {
-        /// Whether clients' requests have to wait for a worker.
+        /// Whether clients' requests have to wait for a worker, or leave the workers little idle time.
         is_backlogged: bool,
     },
 }

@@ -1,7 +1,6 @@
 //! Answers to peers' repair requests.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use splitpass_crypto::Digest;
 use splitpass_protocol::message::Refusal;
@@ -10,7 +9,6 @@ use splitpass_protocol::store::{StoreError, Table};
 use splitpass_protocol::{AccountId, OperatorIndex, Partition};
 
 use super::{MAX_RECORDS_PER_MESSAGE, PeerRequest, PeerResponse};
-use crate::Node;
 use crate::ownership::SourceRule;
 use crate::records::adoption::adopt_in_chunks;
 use crate::records::signatures::{check_distinct_signers, verify_signature};
@@ -18,6 +16,7 @@ use crate::records::storage::RecordRow;
 use crate::records::{
     Attestation, BucketRange, MAX_VERSIONS_PER_MESSAGE, Record, Source, feed, read_record,
 };
+use crate::{Node, upcalls};
 
 /// Rows read between two yields.
 const SCAN_CHUNK_SIZE: usize = 128;
@@ -92,9 +91,7 @@ pub(crate) async fn handle_peer_request(
             let signature = node.get_keys().sign(&node.get_cluster(), &attestation);
             Ok(PeerResponse::Attestation(attestation, signature))
         }
-        PeerRequest::GetLoad => {
-            Ok(PeerResponse::Load { is_backlogged: node.is_backlogged.load(Ordering::Relaxed) })
-        }
+        PeerRequest::GetLoad => Ok(PeerResponse::Load { is_backlogged: upcalls::is_busy(node) }),
         PeerRequest::ReadFeed { ranges, cursor } => {
             check_ranges(&ranges)?;
             feed::read_feed(node, &ranges, cursor).await.map(PeerResponse::Feed)

@@ -18,6 +18,7 @@ mod precopy;
 mod release;
 mod revocations;
 mod source;
+mod staging;
 mod statistics;
 pub(crate) mod succession;
 
@@ -51,9 +52,11 @@ pub(super) struct State {
     attempt_copies: attempts::Copies,
     predecessors: succession::Predecessors,
     detection_times: damage::DetectionTimes,
+    staging: staging::Staging,
     /// Distinguishes this process from another one with the same node number.
     process_nonce: [u8; 16],
     is_storing: AtomicBool,
+    is_staging: AtomicBool,
     is_repairing_approvals: AtomicBool,
     /// Shared by repairs of corrupt rows, takeovers and deletions, which must not overlap on one partition.
     is_moving_data: AtomicBool,
@@ -75,8 +78,10 @@ impl State {
             attempt_copies: attempts::Copies::default(),
             predecessors: succession::Predecessors::load(parameters)?,
             detection_times: damage::DetectionTimes::default(),
+            staging: staging::Staging::default(),
             process_nonce: parameters.environment.generate_bytes(),
             is_storing: AtomicBool::new(false),
+            is_staging: AtomicBool::new(false),
             is_repairing_approvals: AtomicBool::new(false),
             is_moving_data: AtomicBool::new(false),
             is_recovering_shares: AtomicBool::new(false),
@@ -146,6 +151,9 @@ async fn run_maintenance(node: Arc<Node>) {
         node.ownership.partitions.mark_checked();
         if position::is_checkpoint_due(&node) {
             spawn_exclusive(&node, |state| &state.is_storing, position::write_checkpoint);
+        }
+        if staging::update_entries(&node) {
+            spawn_exclusive(&node, |state| &state.is_staging, staging::run_pass);
         }
         if !node.store.list_damaged_ranges().is_empty() {
             spawn_exclusive(&node, |state| &state.is_moving_data, damage::run_pass);

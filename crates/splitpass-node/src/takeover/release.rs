@@ -9,17 +9,20 @@ use splitpass_protocol::store::StoreError;
 use super::{PeerRequest, PeerResponse, call};
 use crate::ownership::SourceRule;
 use crate::ownership::partitions::{DataState, iter_partitions};
-use crate::{Node, records, repair, shares};
+use crate::{Node, records, repair, shares, upcalls};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A node that has lagged deletes 1,000 records a second. At full speed it would shed again.
+const RECENT_LAG_PAUSE: Duration = Duration::from_millis(250);
 
-/// Returns the partitions that this node neither serves nor owns, but still has data of.
+/// Returns the partitions that this node neither serves, owns nor stages, but still has data of.
 pub(super) fn list_moved_partitions(node: &Node) -> Vec<Partition> {
     let cluster = node.get_cluster();
     iter_partitions(&cluster)
         .filter(|partition| {
             node.ownership.partitions.get_data_state(*partition) == DataState::Incomplete
                 && !node.is_assigned(&cluster, *partition)
+                && !node.lock_partition(*partition).is_staged()
         })
         .collect()
 }
@@ -28,8 +31,7 @@ pub(super) fn list_moved_partitions(node: &Node) -> Vec<Partition> {
 pub(super) async fn run_pass(node: Arc<Node>) {
     for partition in list_moved_partitions(&node) {
         let cluster = node.get_cluster();
-        if iter_partitions(&cluster).any(|other| super::pass::is_missing(&node, &cluster, other)) {
-            // A takeover is more urgent, and cannot run at the same time.
+        if is_takeover_due(&node) {
             return;
         }
         let owner = cluster.get_owner(node.operator, partition);
@@ -50,10 +52,27 @@ pub(super) async fn run_pass(node: Arc<Node>) {
     }
 }
 
+/// A takeover is more urgent than a deletion, and cannot run at the same time.
+fn is_takeover_due(node: &Node) -> bool {
+    !super::pass::list_missing_partitions(node).is_empty()
+}
+
 async fn delete_partition(node: &Arc<Node>, partition: Partition) -> Result<(), StoreError> {
     // If the fence is not stored first, a restart could serve the partition without its records.
     node.lock_partition(partition).clear_fenced_epoch()?;
-    records::delete_partition(node, partition).await?;
+    if !records::delete_partition(node, partition, || pause_deletion(node)).await? {
+        return Ok(());
+    }
     tracing::info!(target: "audit", partition = partition.0, "moved partition deleted");
     node.lock_partition(partition).set_data_state(DataState::Absent)
+}
+
+/// Returns whether the deletion continues.
+async fn pause_deletion(node: &Node) -> bool {
+    if !upcalls::has_lagged_recently(node) {
+        node.yield_to_logins().await;
+        return true;
+    }
+    node.environment.sleep(RECENT_LAG_PAUSE).await;
+    !is_takeover_due(node)
 }

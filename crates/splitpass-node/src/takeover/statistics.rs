@@ -16,6 +16,12 @@ pub struct RecoveryStatistics {
     pub served_partition_count: usize,
     /// Partitions that are assigned to another node and not yet deleted here.
     pub outgoing_partition_count: usize,
+    /// Partitions that the node copies or has copied before their move.
+    pub staged_partition_count: usize,
+    /// Partitions of the node in the base shard map that a placement assigns to another node.
+    pub displaced_partition_count: usize,
+    /// Counter: staged partitions whose copy failed or was not used.
+    pub abandoned_copy_count: u64,
     /// Counter: partitions taken over.
     pub takeover_count: u64,
     /// Counter: tries to take over a partition that failed and will be repeated.
@@ -57,6 +63,7 @@ impl Node {
     pub fn get_recovery_statistics(&self) -> RecoveryStatistics {
         let (state, takeovers) = (&self.ownership, &self.takeover.takeovers);
         let mut statistics = RecoveryStatistics {
+            abandoned_copy_count: self.takeover.staging.abandoned_count.load(SeqCst),
             takeover_count: takeovers.takeover_count.load(SeqCst),
             failed_takeover_count: takeovers.failure_count.load(SeqCst),
             fenced_partition_count: state.partitions.fence_count.load(SeqCst),
@@ -69,12 +76,19 @@ impl Node {
             ..RecoveryStatistics::default()
         };
         let cluster = self.get_cluster();
+        let base_shard_map = cluster.get_operator(self.operator).get_base_shard_map();
         for partition in iter_partitions(&cluster) {
             if self.is_assigned(&cluster, partition) {
                 statistics.assigned_partition_count += 1;
                 statistics.served_partition_count += usize::from(self.is_serving(partition));
-            } else if state.partitions.get_data_state(partition) != DataState::Absent {
-                statistics.outgoing_partition_count += 1;
+                continue;
+            }
+            statistics.displaced_partition_count +=
+                usize::from(base_shard_map.get_owner(partition) == self.id);
+            if state.partitions.get_data_state(partition) != DataState::Absent {
+                let is_staged = self.lock_partition(partition).is_staged();
+                statistics.staged_partition_count += usize::from(is_staged);
+                statistics.outgoing_partition_count += usize::from(!is_staged);
             }
         }
         statistics

@@ -49,6 +49,7 @@ pub(super) fn register_snapshot(server: &Server, registry: &mut Registry) {
         ("share_disputes", "Recoveries of a share in which the helpers contradicted each other", shares.dispute_count),
         ("takeovers", "Partitions taken over", recovery.takeover_count),
         ("failed_takeovers", "Takeovers that failed and will be repeated", recovery.failed_takeover_count),
+        ("abandoned_copies", "Staged partitions whose copy failed or was not used", recovery.abandoned_copy_count),
         ("fenced_partitions", "Partitions given up to another node", recovery.fenced_partition_count),
         ("rollbacks", "Proofs by a peer that the store was rolled back", recovery.rollback_count),
         ("audit_log_dropped_lines", "Audit lines dropped from a full queue", server.audit_log.get_dropped_count()),
@@ -61,6 +62,7 @@ pub(super) fn register_snapshot(server: &Server, registry: &mut Registry) {
     ] {
         registry.register(name, help, ConstCounter::new(value));
     }
+    let history = server.node.get_load_history();
     let sync_seconds = ConstCounter::new(store.sync_duration.as_secs_f64());
     registry.register("fsync_seconds", "Time spent in group commits", sync_seconds);
 
@@ -85,6 +87,9 @@ pub(super) fn register_snapshot(server: &Server, registry: &mut Registry) {
         ("assigned_partitions", "Partitions in the shard map", recovery.assigned_partition_count as u64),
         ("served_partitions", "Assigned partitions that are served", recovery.served_partition_count as u64),
         ("outgoing_partitions", "Moved partitions that are not yet deleted", recovery.outgoing_partition_count as u64),
+        ("staged_partitions", "Partitions that are copied before their move to this node", recovery.staged_partition_count as u64),
+        ("displaced_partitions", "Partitions of this node that a balancer has moved to another", recovery.displaced_partition_count as u64),
+        ("lag_seconds", "For how long the node has shed or queued packets, or been 90% busy", history.lag_s.into()),
         ("storage_healthy", "Whether the last log write and checkpoint succeeded", store.is_healthy.into()),
         ("audit_log_healthy", "Whether the audit log can be written", server.audit_log.check_health().is_ok().into()),
         ("audit_log_unwritten_lines", "Audit lines that are only in memory", server.audit_log.get_unwritten_count()),
@@ -98,6 +103,7 @@ pub(super) fn register_snapshot(server: &Server, registry: &mut Registry) {
     }
     for (name, help, value) in [
         ("queueing_delay_seconds", "Mean time for which a served request waited in the overload queue", counts.total_delay.as_secs_f64() / counts.served_count.max(1) as f64),
+        ("worker_utilization", "The fraction of the time in which the workers have work", history.utilization.into()),
         ("shed_fraction", "The fraction of new requests and TLS handshakes that is refused", counts.shed_count as f64 / (counts.shed_count + counts.served_count).max(1) as f64),
     ] {
         registry.register(name, help, ConstGauge::new(value));

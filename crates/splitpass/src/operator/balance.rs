@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use splitpass_node::balance::{
-    Administrator, Balancer, MoveSurvey, NodeReport, Obstacle, Plan, Policy, ROUND_INTERVAL,
+    Administrator, Balancer, Move, MoveSurvey, NodeReport, Obstacle, Plan, Policy, ROUND_INTERVAL,
 };
 use splitpass_protocol::cluster::{Cluster, ClusterDocument, NodeAddress};
 use splitpass_protocol::{NodeId, Partition};
@@ -48,6 +48,10 @@ pub struct BalanceArguments {
     #[arg(default_value_t = (Policy::default().max_utilization * 100.0).round() as u8)]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=100))]
     max_utilization: u8,
+    /// The most accounts per second that a slow node's successors together copy from one other operator
+    #[arg(long, value_name = "ACCOUNTS_PER_S", default_value_t = Policy::default().copy_rate)]
+    #[arg(value_parser = clap::value_parser!(u32).range(100..))]
+    copy_rate: u32,
     /// Exit when standard input ends, so that a child process never outlives its parent
     #[arg(long, hide = true)]
     stop_at_end_of_input: bool,
@@ -87,13 +91,18 @@ pub(super) async fn balance(path: &Path, arguments: BalanceArguments) -> Result<
             }
             let message = "no node of this operator answers, or all run an earlier release";
             ensure!(has_reports, Unavailable(message.to_owned()));
+            let intended_moves = plan.stagings.iter().map(|it| &it.intended_move);
             if arguments.dry_run {
-                print_plan(&balancer, &plan, "Would move");
-            } else if plan.build_placement(balancer.get_cluster(), operator).is_some() {
+                print_moves(&balancer, plan.moves.iter().chain(intended_moves), "Would move");
+                return Ok(());
+            }
+            balancer.begin_stagings(&ports, &plan).await;
+            print_moves(&balancer, intended_moves, "Copying");
+            if plan.build_placement(balancer.get_cluster(), operator).is_some() {
                 let directory = OperatorDirectory::open(path)?;
                 let is_taken = balancer.publish_plan(&ports, &plan, directory.get_keys()).await?;
                 ensure!(is_taken, Unavailable("no node has accepted the moves".to_owned()));
-                print_plan(&balancer, &plan, "Moving");
+                print_moves(&balancer, plan.moves.iter(), "Moving");
                 move_time = Instant::now();
             }
             Ok(())
@@ -104,7 +113,7 @@ pub(super) async fn balance(path: &Path, arguments: BalanceArguments) -> Result<
             printed.print_problem(result);
         } else {
             result?;
-            if arguments.dry_run || plan.moves.is_empty() && !plan.is_unsettled {
+            if arguments.dry_run || plan.is_empty() && !plan.is_unsettled {
                 return print_summary(&balancer, &plan, directory.get_operator(), &arguments);
             }
             let message = "the nodes have not settled; see `splitpass operator status`";
@@ -121,6 +130,7 @@ impl BalanceArguments {
             silence_s: self.dead_after,
             health_s: self.return_after,
             max_utilization: f32::from(self.max_utilization) / 100.0,
+            copy_rate: self.copy_rate,
         }
     }
 }
@@ -147,12 +157,12 @@ impl Printed {
     }
 }
 
-fn print_plan(balancer: &Balancer, plan: &Plan, verb: &str) {
+fn print_moves<'a>(balancer: &Balancer, moves: impl Iterator<Item = &'a Move>, verb: &str) {
     let describe_node = |id: NodeId| {
         let report = balancer.get_reports().iter().find(|report| report.node == id);
         format!("node {}: {}", id.0, report.map_or("no answer".to_owned(), describe_load))
     };
-    for planned in &plan.moves {
+    for planned in moves {
         let [source, destination] = [planned.source, planned.destination].map(describe_node);
         println!("{verb} {planned} ({source}; {destination}).");
     }
@@ -175,7 +185,7 @@ fn print_summary(
     if !plan.obstacles.is_empty() && !arguments.dry_run {
         bail!("{} slow or silent nodes keep partitions", plan.obstacles.len());
     }
-    if plan.moves.is_empty() && plan.obstacles.is_empty() {
+    if plan.is_empty() && plan.obstacles.is_empty() {
         println!("No partition needs to move.");
     }
     Ok(())
@@ -226,6 +236,16 @@ impl Administrator for PeerPorts {
             AdminResponse::Survey(survey) => Some(survey),
             _ => None,
         }
+    }
+
+    async fn stage_partitions(
+        &self,
+        node: &NodeAddress,
+        partitions: &[Partition],
+        max_rate: u32,
+    ) -> Option<()> {
+        let request = AdminRequest::StagePartitions { partitions: partitions.to_vec(), max_rate };
+        self.send_request(node, request).await.map(drop)
     }
 
     async fn update_cluster(&self, node: &NodeAddress, cluster: &Cluster) -> Option<()> {

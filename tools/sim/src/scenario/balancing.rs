@@ -15,7 +15,8 @@ use crate::balancer::{LoadModel, SimulatedBalancer};
 use crate::{Host, NodeName};
 
 /// Short enough for a scenario. The silence outlasts every other fault.
-const POLICY: Policy = Policy { lag_s: 3, silence_s: 18, health_s: 10, max_utilization: 0.85 };
+const POLICY: Policy =
+    Policy { lag_s: 3, silence_s: 18, health_s: 10, max_utilization: 0.85, copy_rate: 1000 };
 /// How long a destroyed node stays down if its partitions are not taken over.
 const MAX_DOWNTIME: Duration = Duration::from_secs(45);
 
@@ -40,6 +41,7 @@ impl Scenario {
         let run_rounds = async move {
             while self.is_active() {
                 let plan = balancer.plan_round().await;
+                balancer.begin_stagings(&plan).await;
                 if let Some(placement) = plan.build_placement(balancer.get_cluster(), operator)
                     && let Some(counter) = self.admit_moves(&plan)
                 {

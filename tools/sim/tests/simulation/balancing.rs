@@ -181,6 +181,15 @@ fn three_operators_serve_if_all_five_networks_split_as_their_moves_begin() {
     }
 }
 
+/// The destination has none of the partition, and so none of the peers' claims to it.
+#[test]
+fn a_partition_moves_after_two_other_operators_have_moved_it() {
+    let fixture = Fixture::new(9);
+    fixture.publish_moves(&[2, 3]);
+    fixture.model.set_slowdown(get_name(1), SLOWDOWN);
+    fixture.run_with_balancers(&[1], fixture.wait_until(MINUTE, || fixture.is_served_by(1, 2)));
+}
+
 #[test]
 fn no_move_starts_without_the_source_or_three_peers() {
     let faults: [(fn(&Fixture), _); 3] = [
@@ -209,7 +218,7 @@ fn no_move_starts_without_the_source_or_three_peers() {
         fixture.run_with_balancers(&[], async {
             fixture.simulation.sleep(MINUTE).await;
             let plan = fixture.create_balancer(1, Host::Client).plan_round().await;
-            assert_eq!((plan.moves.len(), plan.obstacles.get(&NodeId(1))), (0, Some(&expected)));
+            assert_eq!((plan.is_empty(), plan.obstacles.get(&NodeId(1))), (true, Some(&expected)));
         });
     }
 }
@@ -303,6 +312,10 @@ fn two_balancers_beside_a_key_rotation_neither_fork_the_chain_nor_extend_it() {
     fixture.model.set_slowdown(get_name(1), SLOWDOWN);
     fixture.run_with_balancers(&[], async {
         simulation.sleep(MINUTE).await;
+        let mut balancer = fixture.create_balancer(1, Host::Client);
+        let plan = balancer.plan_round().await;
+        balancer.begin_stagings(&plan).await;
+        simulation.sleep(5 * SECOND).await;
         // All three sign from one document, and the balancers reach different nodes.
         let mut balancers =
             [1, 2].map(|id| fixture.create_balancer(1, Host::Node(NodeName::new(1, id))));
@@ -390,6 +403,7 @@ fn random_scenarios_with_balancers_violate_no_promise() {
     }
     let mut events = results.iter().flat_map(|result| &result.events);
     assert!(events.any(|event| event.contains("reason: Slow")));
+    assert!(results.iter().any(|result| result.attested_count > 0));
 }
 
 /// A node that has just started is unchecked until its first heartbeats end, and refuses `Succeed`.

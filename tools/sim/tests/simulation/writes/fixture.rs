@@ -65,6 +65,10 @@ impl Fixture {
         // Checking a rejected password on all ten quorums costs six attempts per operator.
         config.settings.guess_limit = 100;
         edit_settings(&mut config.settings);
+        Self::with_config(seed, config)
+    }
+
+    pub fn with_config(seed: u64, config: SimulationConfig) -> Self {
         let simulation = Simulation::with_config(seed, config);
         let Registration { account, value, recovery_code, .. } =
             deal_registration(&simulation, USERNAME, OLD_PASSWORD);

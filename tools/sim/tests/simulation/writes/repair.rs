@@ -1,6 +1,7 @@
 //! Feeds, range digests, pulls of one account, offers and partition copies.
 
 mod download;
+mod staging;
 
 use std::time::Duration;
 
@@ -16,11 +17,20 @@ use super::fixture::*;
 /// Returns certified first versions of `count` random accounts, ascending. They share one credential,
 /// whose shares therefore do not open.
 fn build_records(fixture: &Fixture, count: usize) -> Vec<Record> {
+    build_records_with(fixture, count, |_| {})
+}
+
+fn build_records_with(
+    fixture: &Fixture,
+    count: usize,
+    edit_account: impl Fn(&mut AccountId),
+) -> Vec<Record> {
     let WriteValue::Register { credential, recovery_key } = &fixture.registration.value else {
         unreachable!("the fixture's first write is a registration")
     };
     let build_record = |_| {
-        let account = AccountId(fixture.scheduler.sample(rand::RngExt::random));
+        let mut account = AccountId(fixture.scheduler.sample(rand::RngExt::random));
+        edit_account(&mut account);
         let sign = |vote: &_| fixture.sign([1, 2, 3], vote);
         Record::certify_registration(account, credential.clone(), *recovery_key, sign)
     };
