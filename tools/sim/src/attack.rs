@@ -87,7 +87,13 @@ pub fn run_attack(seed: u64) -> ScenarioResult {
         history.operations.extend(attacker.operations.take());
         history.outages = attacker.outages.take();
         let (events, ingress_counts) = (vec![format!("{attack:?}")], Default::default());
-        ScenarioResult { report: check(&mut history), history, events, ingress_counts }
+        ScenarioResult {
+            report: check(&mut history),
+            history,
+            events,
+            ingress_counts,
+            attested_count: 0,
+        }
     })
 }
 

@@ -71,6 +71,10 @@ impl Environment for Driver {
         self.table_scale
     }
 
+    fn get_min_slice_record_count(&self) -> u64 {
+        if self.network.has_small_slices() { 1 } else { splitpass_node::MIN_SLICE_RECORD_COUNT }
+    }
+
     fn call_peer(
         &self,
         operator: OperatorIndex,

@@ -25,7 +25,7 @@ struct Arguments {
     /// Adds forged hints in datagrams and exhausted rate limits to the random faults.
     #[arg(long, conflicts_with = "attacks")]
     ingress_faults: bool,
-    /// Adds balancers, and slow and dead nodes, to the random faults.
+    /// Adds balancers, and slow and dead nodes, to every seed instead of every tenth.
     #[arg(long, conflicts_with_all = ["attacks", "ingress_faults"])]
     balancers: bool,
     /// Prints each scenario's faults and operations.
@@ -66,6 +66,9 @@ fn run_seed(arguments: &Arguments, seed: u64) -> Counts {
     };
     let mut counts = result.history.count_outcomes();
     counts.insert("obligations".to_owned(), result.report.obligation_count);
+    counts.insert("seeds with attested downloads".to_owned(), (result.attested_count > 0).into());
+    let has_moves = result.events.iter().any(|event| event.contains(" moves [Move"));
+    counts.insert("seeds with a balancer's moves".to_owned(), has_moves.into());
     for excuse in Excuse::ALL.iter().filter(|_| arguments.count_excuses) {
         let report = check_without(&mut result.history.clone(), Some(*excuse));
         let is_needed = report.count_violations() > result.report.count_violations();

@@ -104,6 +104,7 @@ struct State {
     relays: BTreeMap<String, RelayBehavior>,
     has_rate_limits: bool,
     batch_delay: Duration,
+    has_small_slices: bool,
     /// The pipelines of the running nodes that have had a packet.
     ingresses: BTreeMap<NodeName, Arc<SimulatedIngress>>,
     /// Their monotonic clocks are invalid until they resume.
@@ -158,6 +159,15 @@ impl Network {
     /// Adds `delay` to each direction of the links between clients and the nodes of `operator`.
     pub fn set_client_delay(&self, operator: OperatorIndex, delay: Duration) {
         self.state.lock().client_delays.insert(operator, delay);
+    }
+
+    /// Makes nodes download a partition of any size, in slices of one record.
+    pub fn use_small_slices(&self) {
+        self.state.lock().has_small_slices = true;
+    }
+
+    pub(crate) fn has_small_slices(&self) -> bool {
+        self.state.lock().has_small_slices
     }
 
     /// Makes an idle node let packets collect for `delay`. Those that arrive meanwhile form one batch.

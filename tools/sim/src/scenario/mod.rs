@@ -55,6 +55,8 @@ pub struct ScenarioResult {
     pub events: Vec<String>,
     /// Zero, except after [`run_ingress_scenario`].
     pub ingress_counts: IngressCounts,
+    /// The records that the nodes' last processes have downloaded with three attestations.
+    pub attested_count: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -88,13 +90,13 @@ struct Scenario {
     events: RefCell<Vec<String>>,
 }
 
-/// Runs the scenario that `seed` determines.
+/// Runs the scenario that `seed` determines. One in ten is [`run_balancing_scenario`].
 ///
 /// # Panics
 ///
 /// If a node panics, does not recover from a fault, or leaves a write undecided.
 pub fn run_scenario(seed: u64) -> ScenarioResult {
-    run_with_faults(seed, Family::Basic)
+    run_with_faults(seed, if seed % 10 == 9 { Family::Balancing } else { Family::Basic })
 }
 
 /// As [`run_scenario`], with forged hints in datagrams and with exhausted rate limits.
@@ -126,7 +128,12 @@ fn run_with_faults(seed: u64, family: Family) -> ScenarioResult {
         let mut report = check(&mut history);
         scenario.workload.explain_violations(&mut report);
         let ingress_counts = scenario.simulation.network.get_ingress_counts();
-        ScenarioResult { report, history, events: scenario.events.take(), ingress_counts }
+        let nodes = scenario.simulation.list_nodes().into_iter();
+        let attested_count = nodes
+            .map(|name| scenario.simulation.get_node(name).get_repair_statistics().attested_count)
+            .sum();
+        let events = scenario.events.take();
+        ScenarioResult { report, history, events, ingress_counts, attested_count }
     })
 }
 
@@ -167,6 +174,10 @@ impl Scenario {
         let provider = Provider::select(seed, &mut config.settings);
         let account_count = ACCOUNT_COUNT + 1 + usize::from(provider.is_some());
         let simulation = Simulation::with_config(seed, config);
+        if !seed.is_multiple_of(3) {
+            events.push("partitions are downloaded in slices of one record".to_owned());
+            simulation.network.use_small_slices();
+        }
         let mut replay_route = None;
         if !operators.is_empty() {
             events.push(format!("malicious operators: {behaviors:?}"));
