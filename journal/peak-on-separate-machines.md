@@ -211,3 +211,9 @@ wide-area network without load, which is 38,000 a second. The runs below are at 
   of them served 76%. In that time a third node of that range was 100% busy, while it was a source of the copies. Four ranges served 99.86%.
 - **Two starved nodes fail logins even without a pause or a balancer.** I had assumed that three running operators would serve them all, and had run no such control. That range served 93.9%. Its node of
   operator 1 lost 1.3 cores to steal and shed 24%, so this run does not show what three healthy operators would do. It is also shorter than the balancers' run, and has their moves in place.
+
+## Fifth series: questions
+
+1. With copies that precede the clients' move, does the balancer relieve starved nodes within three minutes, and how long does a dead machine's replacement take?
+2. Is an operator current within 60 s after two minutes of 5,000 changes/s?
+3. What do changes in one login and cheaper generators do for the peak?
