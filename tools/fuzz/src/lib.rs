@@ -43,7 +43,7 @@ pub struct Target {
 }
 
 /// Every entry point.
-pub const TARGETS: [Target; 16] = [
+pub const TARGETS: [Target; 17] = [
     Target { name: "client-request", run: node::send_request, generate_seed: generate::<Request> },
     Target {
         name: "peer-request",
@@ -82,6 +82,11 @@ pub const TARGETS: [Target; 16] = [
         name: "login-json",
         run: login_service::parse_config,
         generate_seed: |_| login_service::CONFIG_SEED.into(),
+    },
+    Target {
+        name: "login-factors",
+        run: login_service::parse_factor,
+        generate_seed: |rng| login_service::create_factor_seed(rng.random()),
     },
     Target {
         name: "crypto-backends",
