@@ -62,7 +62,14 @@ export function getPagePath(name: string, returnPath: string): string {
   return `/${name}?${new URLSearchParams({ return: returnPath })}`;
 }
 
+/** The key of the same name in `login.json`. */
+export interface BreachedPasswords {
+  rangeUrl: string;
+  isRequired: boolean;
+}
+
 export interface PageData {
+  breachedPasswords?: BreachedPasswords;
   serviceName: string;
   page: Page;
 }
@@ -74,6 +81,12 @@ export interface LoginProof {
   username: string;
   token: Token;
   proof: string;
+}
+
+/** Returns some of a token's claims, unverified. */
+export function readClaims({ payload }: Token): { sub: string; gen: number } {
+  const json = atob(payload.replaceAll("-", "+").replaceAll("_", "/"));
+  return JSON.parse(json) as { sub: string; gen: number };
 }
 
 export interface LoginContext {
@@ -117,7 +130,16 @@ export interface Api extends FactorApi, SessionApi {
     },
   ];
   /** `subject` is the cluster's, once the account has had a login. */
-  "link/claim": [{ link: string }, { username: string; subject: string | null; tickets: Tickets }];
+  "link/claim": [
+    { link: string },
+    {
+      username: string;
+      subject: string | null;
+      tickets: Tickets;
+      /** Present if the account must replace its password. */
+      oldPassword?: { email: string; generation: number; isImported: boolean };
+    },
+  ];
   /** `username` is present if a login of this browser has spent the link. */
   "link/outcome": [{ link: string }, { username?: string }];
   "legacy/check": [{ email: string; password: string }, { ticket: string; deletionKey: string }];
@@ -141,6 +163,7 @@ type ErrorCode =
   | "forbidden_origin"
   | "cookies_required"
   | "link_required"
+  | "new_password_required"
   | "not_granted"
   | "suspended"
   | "invalid_link"

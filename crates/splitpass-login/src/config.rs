@@ -12,6 +12,9 @@ use url::Url;
 
 use crate::factors::FactorConfig;
 
+use crate::administration::AdministrationConfig;
+use crate::webhooks::{WebhookConfig, check_webhooks};
+
 const LOOPBACK_HOSTS: [&str; 3] = ["localhost", "127.0.0.1", "[::1]"];
 
 /// It has no `Debug`, because its URLs and clients hold passwords.
@@ -63,6 +66,12 @@ pub struct Config {
     pub event_retention_days: NonZeroU32,
     #[serde(default)]
     pub rate_limits: RateLimitConfig,
+    pub breached_passwords: Option<BreachedPasswordsConfig>,
+    pub administration: Option<AdministrationConfig>,
+    #[serde(default = "get_default_count::<400>")]
+    pub audit_retention_days: NonZeroU32,
+    #[serde(default)]
+    pub webhooks: Vec<WebhookConfig>,
 }
 
 #[derive(Clone, Deserialize, PartialEq)]
@@ -96,6 +105,17 @@ pub struct LegacyConfig {
     pub decoy_fraction: Option<f64>,
 }
 
+/// The range service that the page asks about each new password.
+#[derive(Clone, Deserialize, PartialEq, serde::Serialize)]
+#[serde(deny_unknown_fields, rename_all = "camelCase")]
+pub struct BreachedPasswordsConfig {
+    /// The page appends the prefix of a hash.
+    pub range_url: Url,
+    /// Whether a failure of the range service refuses the password.
+    #[serde(default)]
+    pub is_required: bool,
+}
+
 /// Per IPv4 address or IPv6 /56, at each instance.
 #[derive(Clone, Deserialize, PartialEq)]
 #[serde(default, deny_unknown_fields, rename_all = "camelCase")]
@@ -121,6 +141,10 @@ impl Config {
     pub fn parse(text: &str, directory: &Path) -> anyhow::Result<Self> {
         let mut config: Self = parse_json(text)?;
         config.check_urls()?;
+        check_webhooks(&config.webhooks)?;
+        if let Some(administration) = &config.administration {
+            administration.check(config.tls.is_some())?;
+        }
         for path in config.list_paths() {
             *path = directory.join(&*path);
         }
@@ -151,6 +175,17 @@ impl Config {
         ensure!(self.tls.is_none() || self.is_https(), "tls: origin must be an https: URL");
         let is_smtp = matches!(self.mail.url.scheme(), "smtp" | "smtps");
         ensure!(is_smtp, "mail.url: expected an smtp: or smtps: URL");
+        if let Some(BreachedPasswordsConfig { range_url: url, .. }) = &self.breached_passwords {
+            // The host goes into the content security policy, which cannot name an IPv6 address.
+            let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b".:-".contains(&byte);
+            ensure!(
+                (url.scheme() == "https" || (url.scheme() == "http" && is_loopback(url)))
+                    && url.authority().bytes().all(is_plain)
+                    && url.as_str().ends_with(['/', '='])
+                    && url.fragment().is_none(),
+                "breachedPasswords.rangeUrl: expected a URL such as https://HOST/range/"
+            );
+        }
         if let Some(relay) = &self.relay {
             let is_http = matches!(relay.scheme(), "http" | "https");
             ensure!(is_http, "relay: expected an http: or https: URL");
@@ -267,7 +302,7 @@ fn get_default_name() -> String {
     "Splitpass".to_owned()
 }
 
-fn get_default_host() -> String {
+pub fn get_default_host() -> String {
     "127.0.0.1".to_owned()
 }
 

@@ -18,6 +18,7 @@ pub enum ErrorCode {
     ForbiddenOrigin,
     CookiesRequired,
     LinkRequired,
+    NewPasswordRequired,
     NotGranted,
     Suspended,
     InvalidLink,
@@ -60,6 +61,7 @@ impl ErrorCode {
             Self::ForbiddenOrigin
             | Self::CookiesRequired
             | Self::LinkRequired
+            | Self::NewPasswordRequired
             | Self::FreshLoginRequired
             | Self::NotGranted
             | Self::Suspended => StatusCode::FORBIDDEN,

@@ -7,6 +7,7 @@ use aws_lc_rs::signature::Ed25519KeyPair;
 use http::{HeaderMap, HeaderValue};
 use serde_json::{Value, json};
 
+pub use crate::administration::parse_list;
 use crate::config::{Config, parse_json};
 pub use crate::factors::fuzzing::{create_factor_seed, parse_factor};
 use crate::http::find_cookie;
@@ -61,6 +62,10 @@ pub const JWT_SEEDS: [&str; 3] = [
 pub const CONFIG_SEED: &str = r#"{
     "origin": "https://login.example",
     "mail": { "url": "smtps://mail.example", "from": "login@example.com" },
+    "breachedPasswords": { "rangeUrl": "https://range.example/" },
+    "administration": { "port": 3100, "tokens": [] },
+    "webhooks": [{ "name": "all", "url": "https://web.example/events", "events": ["login"],
+        "secrets": ["whsec_AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"] }],
     "trustedProxies": ["loopback", "10.0.0.0/255.0.0.0"],
     "apis": [{ "resource": "urn:api", "scopes": ["read", "write"], "signingAlgorithm": "EdDSA" }],
     "clients": [

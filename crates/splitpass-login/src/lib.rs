@@ -3,6 +3,7 @@
 //! [`run_program`] is the `splitpass-login` command. `docs/guide/login-service.md` is its manual.
 
 mod accounts;
+mod administration;
 mod api;
 mod commands;
 mod config;
@@ -24,5 +25,6 @@ mod secrets;
 mod service;
 mod threads;
 mod time;
+mod webhooks;
 
 pub use self::program::run_program;

@@ -22,7 +22,7 @@ struct Arguments {
     /// The service's configuration
     #[arg(long, global = true, value_name = "FILE", default_value = "login.json")]
     config: PathBuf,
-    /// Print the result of a command for one account as JSON
+    /// Print the command's result as JSON
     #[arg(long, global = true)]
     json: bool,
 }
@@ -31,6 +31,8 @@ struct Arguments {
 enum Command {
     /// Write the secrets file, unless it exists, and run create-database
     CreateSecrets,
+    /// Print a new token for the administrative API, and its hash for login.json
+    CreateToken,
     /// Run the service until SIGINT or SIGTERM, and reload its files on SIGHUP
     Serve {
         /// Also stop when standard input ends, as it does at the death of a supervising process
@@ -62,9 +64,15 @@ fn run_in_runtime(arguments: Arguments) -> anyhow::Result<ExitCode> {
 }
 
 async fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let config = Config::read(&arguments.config)?;
+    let read_config = || Config::read(&arguments.config);
     match arguments.command {
-        Command::CreateSecrets => create_secrets(&config).await?,
+        Command::CreateSecrets => create_secrets(&read_config()?).await?,
+        Command::CreateToken => match crate::administration::create_token() {
+            (token, sha256) if arguments.json => {
+                println!("{}", serde_json::json!({ "token": token, "sha256": sha256 }));
+            }
+            (token, sha256) => println!("token   {token}\nsha256  {sha256}"),
+        },
         Command::Serve { stop_at_end_of_input } => {
             if stop_at_end_of_input {
                 std::thread::spawn(|| {
@@ -72,10 +80,10 @@ async fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
                     kill_process(getpid(), Signal::TERM)
                 });
             }
-            serve::serve(config, &arguments.config).await?;
+            serve::serve(read_config()?, &arguments.config).await?;
         }
         Command::Other(command) => {
-            return commands::run_command(command, config, arguments.json).await;
+            return commands::run_command(command, read_config()?, arguments.json).await;
         }
     }
     Ok(ExitCode::SUCCESS)

@@ -6,6 +6,7 @@ use arc_swap::ArcSwap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio_util::sync::CancellationToken;
 
+use crate::administration::{ClientRegistry, Files};
 use crate::config::Config;
 use crate::database::Database;
 use crate::jobs::JOB_NAMES;
@@ -14,7 +15,6 @@ use crate::sealing::SealingKeys;
 use crate::secrets::Secrets;
 use crate::{accounts, oidc};
 
-/// `serve` and the commands for support staff each open one.
 pub struct Service {
     /// As at the start. A reload changes no key that is read from here.
     pub config: Config,
@@ -26,6 +26,7 @@ pub struct Service {
     pub shutdown: CancellationToken,
     pub accounts: accounts::State,
     pub oidc: oidc::Provider,
+    pub clients: ClientRegistry,
     sealing_keys: ArcSwap<SealingKeys>,
 }
 
@@ -42,7 +43,8 @@ impl Service {
             oidc: oidc::Provider::new(settings, &secrets, &database, &metrics),
             job_failures: metrics.create_counter("job_failures", help, "task", JOB_NAMES),
             sealing_keys: ArcSwap::from_pointee(SealingKeys::new(&secrets.cookie_keys)),
-            lookup_key: secrets.lookup_key,
+            lookup_key: secrets.lookup_key.clone(),
+            clients: ClientRegistry::new(Files { config: config.clone(), secrets }),
             shutdown: CancellationToken::new(),
             config,
             database,

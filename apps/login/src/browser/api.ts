@@ -19,6 +19,7 @@ const MESSAGES: Record<ApiError["code"] | SplitpassError["code"], string> = {
   forbidden_origin: "Open this page at the service's own address.",
   cookies_required: "Allow cookies for this site, and reload the page.",
   link_required: "This step needs a confirmation by e-mail. Reload the page to get one.",
+  new_password_required: 'You need a new password. Choose one with "Forgot your password?".',
   not_granted: "This service does not offer that.",
   suspended: "This account is suspended. Contact support.",
   invalid_link: "This link has expired or was already used.",
@@ -60,13 +61,21 @@ class NetworkError extends FormError {
   }
 }
 
+/** Names the application of the page's flow, for the account's events. */
+let clientHeader = {};
+
+export function setReturnPath(returnPath: string): void {
+  const clientId = new URL(returnPath, location.origin).searchParams.get("client");
+  clientHeader = clientId ? { "login-client": encodeURIComponent(clientId) } : {};
+}
+
 export async function post<Path extends keyof Api>(
   path: Path,
   body: Api[Path][0],
 ): Promise<Api[Path][1]> {
   const reply = await fetch(`/api/${path}`, {
     method: "POST",
-    headers: { "content-type": "application/json" },
+    headers: { "content-type": "application/json", ...clientHeader },
     body: JSON.stringify(body),
     signal: AbortSignal.timeout(TIMEOUT_MS),
   })

@@ -1,9 +1,9 @@
 // The steps behind the forms. Each flow can be repeated after a failure at any point.
 
-import { type Challenge, Client, type Token } from "splitpass";
+import { type Challenge, Client, type ClientOptions } from "splitpass";
 
 import type { FactorPrompt } from "../protocol-factors.js";
-import { type AccountSummary, ApiError, type LoginContext } from "../protocol.js";
+import { type AccountSummary, ApiError, type LoginContext, readClaims } from "../protocol.js";
 import {
   explainFailedLogin,
   explainInterruption,
@@ -14,6 +14,7 @@ import {
   InterruptionError,
   post,
 } from "./api.js";
+import { refuseBreachedPassword, refuseOldPassword } from "./breaches.js";
 import { announceSession, hasOtherTabLoggedIn } from "./tab.js";
 
 /** With `factorPrompt`, no session has started yet. */
@@ -73,7 +74,7 @@ export function loadClient(): Promise<Client> {
   }));
 }
 
-async function createClient(passwordPolicy?: { migration: boolean }): Promise<Client> {
+async function createClient(passwordPolicy?: ClientOptions["passwordPolicy"]): Promise<Client> {
   const response = await fetch((document.getElementById("cluster") as HTMLLinkElement).href);
   if (!response.ok) throw new ApiError("unavailable");
   const cluster = await response.text();
@@ -187,8 +188,8 @@ export async function migrate(
   return { ...result, recoveryCode: result.recoveryCode ?? recoveryCode };
 }
 
-/** Throws if `password` is the account's address or `currentPassword`, as the cluster normalizes them. */
-export function checkNewPassword(password: string, email: string, currentPassword?: string): void {
+/** Throws if `password` is the account's address, `currentPassword` or breached, as the cluster normalizes it. */
+export async function checkNewPassword(password: string, email: string, currentPassword?: string) {
   const normalize = (text: string) => text.replace(/\p{Zs}/gu, " ").normalize();
   const foldAddress = (text: string) => normalize(text).trim().toLowerCase();
   if (foldAddress(password) === foldAddress(email)) {
@@ -197,6 +198,7 @@ export function checkNewPassword(password: string, email: string, currentPasswor
   if (currentPassword !== undefined && normalize(password) === normalize(currentPassword)) {
     throw new FormError("Choose a password other than your current one.");
   }
+  await refuseBreachedPassword(normalize(password));
 }
 
 /**
@@ -209,8 +211,13 @@ export async function setPassword(
   oldCode: string,
   onNewCode: (code: string) => void,
 ) {
-  const { username, subject, tickets } = await post("link/claim", { link });
-  const client = await loadClient();
+  const claim = await post("link/claim", { link });
+  const [{ username, subject, tickets, oldPassword }, client] = [claim, await loadClient()];
+  if (oldPassword) {
+    // A password that the rules refuse must not cost a guess.
+    await checkPasswordRules(username, password, tickets.register);
+    await refuseOldPassword(client, claim, oldPassword, password);
+  }
   const admission = { ticket: tickets.admit };
 
   function resetPassword(): Promise<string> | undefined {
@@ -227,7 +234,7 @@ export async function setPassword(
     const { proof } = await provePassword(username, password, admission).catch(
       explainInterruption(MAY_BE_SET),
     );
-    if (readSubject(proof.token) === subject) throw error;
+    if (readClaims(proof.token).sub === subject) throw error;
     return code;
   }
 
@@ -270,7 +277,7 @@ export async function recover(
       "An earlier submission has used this recovery code. Enter the password of that submission, or the new code.",
     );
   }
-  checkNewPassword(password, email);
+  await checkNewPassword(password, email);
   const recoveryCode = await resetByCode(username, oldCode, password).catch(
     explainWrongCredentials(WRONG_CODE),
   );
@@ -283,7 +290,7 @@ export async function logInAfterReset({ username, password, recoveryCode }: Comp
     const result = await startSession(username, password);
     return { ...result, recoveryCode: result.recoveryCode ?? recoveryCode };
   } catch (error) {
-    if (!hasCode(error, "suspended", "link_required", "throttled"))
+    if (!hasCode(error, "suspended", "link_required", "new_password_required", "throttled"))
       return explainFailedLogin(IS_SET)(error);
     return { refusal: (error as ApiError).code };
   }
@@ -313,9 +320,13 @@ export async function confirmRecoveryCode(account: AccountSummary, code?: string
   if (code) await (await loadClient()).confirmRecoveryCode(username, code);
 }
 
-function readSubject({ payload }: Token): string {
-  const json = atob(payload.replaceAll("-", "+").replaceAll("_", "/"));
-  return (JSON.parse(json) as { sub: string }).sub;
+/** The client applies its rules only in a write, which its last rule stops before it sends anything. */
+async function checkPasswordRules(username: string, password: string, ticket?: string) {
+  let isAccepted = false;
+  const client = await createClient({ check: () => ((isAccepted = true), "only the rules apply") });
+  await client.register(username, password, { ticket }).catch((error: unknown) => {
+    if (!isAccepted) throw error;
+  });
 }
 
 /** Returns the recovery code, or `undefined` if the username is already registered. */

@@ -1,6 +1,8 @@
 import { render } from "preact";
 
 import type { Page, PageData } from "../protocol.js";
+import { setReturnPath } from "./api.js";
+import { setRangeService } from "./breaches.js";
 import { Flow, Form, ServiceName, View } from "./components.js";
 import { loadClient, logOut } from "./flows.js";
 import { AccountPage } from "./pages/account.js";
@@ -76,7 +78,9 @@ function renderPage(page: Page) {
 }
 
 const dataElement = document.querySelector("meta[name=page-data]") as HTMLMetaElement;
-const { serviceName, page } = JSON.parse(dataElement.content) as PageData;
+const { serviceName, page, breachedPasswords } = JSON.parse(dataElement.content) as PageData;
+setRangeService(breachedPasswords);
+setReturnPath("returnPath" in page ? page.returnPath : location.search);
 // A reload must continue this request. It must not start another.
 if (page.name === "login" && location.pathname.startsWith("/oidc/")) {
   history.replaceState(null, "", page.returnPath);

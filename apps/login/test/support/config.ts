@@ -12,6 +12,10 @@ export interface ConfigFile {
   apis?: Record<string, unknown>[];
   factors?: Record<string, unknown>;
   sessionLifetimeHours?: number;
+  breachedPasswords?: { rangeUrl: string; isRequired?: boolean };
+  /** Each instance adds its port. */
+  administration?: { tokens: object[] };
+  webhooks?: object[];
   rateLimits?: Record<string, number>;
   legacy?: { migrationKeyFile: string; table: string; decoyFraction?: number };
 }

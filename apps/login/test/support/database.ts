@@ -14,6 +14,7 @@ interface Tables {
     Record<"email" | "username" | "subject", string | null> &
     Record<"is_email_verified" | "has_legacy_account" | "is_suspended", number> &
     Record<"is_link_required" | "session_epoch" | "code_serial" | "requested_code_serial", number> &
+    Record<"is_new_password_required", number> &
     Record<"cleanup_time", number | null>;
   items: Record<"key" | "value", string> & Record<"counter" | "expiry_time", number>;
   sessions: Record<"id" | "account_id" | "token", string> &

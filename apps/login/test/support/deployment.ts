@@ -37,6 +37,7 @@ export { NEW_PASSWORD, PASSWORD, waitUntil } from "../../../../sdk/test/support/
 export { APP_DIRECTORY, CLIENT_SECRET };
 export const NATIVE_REDIRECT_URI = "com.example.app:/callback";
 const METRICS_PORT_OFFSET = 32;
+export const ADMINISTRATION_PORT_OFFSET = 48;
 /** Runs the script in its first argument, with an offset to Authlib's clock for access tokens. */
 const APPLICATION_LAUNCHER = `
 import os, pathlib, runpy, sys, time, types
@@ -279,7 +280,12 @@ export class Deployment {
   }
 
   #writeInstanceConfig(port: number): string {
-    return this.writeConfig({ port, metricsPort: port + METRICS_PORT_OFFSET }, `instance-${port}`);
+    const administration = this.config.administration && {
+      ...this.config.administration,
+      port: port + ADMINISTRATION_PORT_OFFSET,
+    };
+    const metricsPort = port + METRICS_PORT_OFFSET;
+    return this.writeConfig({ port, metricsPort, administration }, `instance-${port}`);
   }
 
   /** Returns the path of a copy of the configuration with `changes`. */

@@ -23,6 +23,10 @@ pub struct Account {
     pub is_suspended: bool,
     /// Whether a session needs a second factor.
     pub has_factors: bool,
+    /// Whether only a link's new password logs in. An administrator has found the current one unsafe.
+    pub is_new_password_required: bool,
+    /// When the service first saw the password, or 0 if that says nothing about its age.
+    pub password_time: i64,
     /// Whether the next new password is admitted only in a browser that has used a link.
     pub is_link_required: bool,
     /// Whether that holds for every reset by ticket, since a ticket can outlast `is_link_required`.
@@ -82,6 +86,8 @@ impl Account {
             has_legacy_account: row.get("has_legacy_account")?,
             is_suspended: row.get("is_suspended")?,
             has_factors: row.get("has_factors")?,
+            is_new_password_required: row.get("is_new_password_required")?,
+            password_time: row.get("password_time")?,
             is_link_required: row.get("is_link_required")?,
             is_reset_guarded: row.get("is_reset_guarded")?,
             is_change_pending: row.get("is_change_pending")?,

@@ -5,6 +5,7 @@ use splitpass_client::{Action, Ticket};
 use tokio::time::Instant;
 
 use super::sessions::{end_sessions, list_ids, release_sessions};
+use crate::administration::delete_expired_entries;
 use crate::database::{Database, DatabaseError, Row, params};
 use crate::log::log_error;
 use crate::service::Service;
@@ -22,6 +23,7 @@ const DELETION_BATCH_SIZE: usize = 1000;
 pub(super) async fn delete_expired_rows(service: &Service) -> anyhow::Result<bool> {
     let (database, start_time, time) = (&service.database, Instant::now(), get_time_ms());
     let retention_ms = i64::from(service.config.event_retention_days.get()) * 86_400_000;
+    let audit_retention_ms = i64::from(service.config.audit_retention_days.get()) * 86_400_000;
     let item_sql = "DELETE FROM items WHERE expiry_time <= $1 AND key IN (
         SELECT key FROM items WHERE expiry_time <= $1 ORDER BY expiry_time LIMIT $2
         FOR UPDATE SKIP LOCKED)";
@@ -33,6 +35,7 @@ pub(super) async fn delete_expired_rows(service: &Service) -> anyhow::Result<boo
         database.execute(item_sql, params![time, limit]).await?,
         delete_expired_sessions(database, time).await?,
         database.execute(event_sql, params![time - retention_ms, limit]).await?,
+        delete_expired_entries(database, time - audit_retention_ms).await?,
     ];
     let has_more = counts.iter().any(|count| *count >= limit as u64);
     if has_more {
@@ -131,7 +134,8 @@ async fn replace_id(service: &Service, id: &str) -> anyhow::Result<String> {
     let (pseudonym, transaction) = (store.derive_pseudonym(id), store.begin("cleanup").await?);
     let sql =
         "UPDATE accounts SET id = $2, is_id_replaced = 1, legacy_row_key = $3, subject = NULL,
-            deletion_token = NULL
+            deletion_token = NULL, provider_reset_version = NULL, provider_reset_time = NULL,
+            password_time = 0
         WHERE id = $1";
     transaction.execute(sql, params![id, &pseudonym, row_key]).await?;
     // A racing login may have left a session, and an earlier release's deletion an event.

@@ -1,9 +1,12 @@
-//! What has happened to each account, for support staff, the log and the metrics.
+//! What has happened to each account, for support staff, webhooks, the log and the metrics.
+
+use std::net::IpAddr;
 
 use strum::{EnumIter, IntoEnumIterator as _};
 
-use super::store::create_uuid;
+use super::store::{AccountStore, create_uuid};
 use crate::database::{Database, DatabaseError, Transaction, params};
+use crate::http::Browser;
 use crate::metrics::{LabeledCounter, Metrics};
 use crate::time::get_time_ms;
 
@@ -11,7 +14,17 @@ use crate::time::get_time_ms;
 const MAX_FAILURE_COUNT: i64 = 100;
 
 /// Only the page learns the result of a login, so anyone can send a `Reported` failure.
-#[derive(Clone, Copy, Debug, EnumIter, PartialEq, strum::Display, strum::IntoStaticStr)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    EnumIter,
+    PartialEq,
+    serde::Deserialize,
+    strum::Display,
+    strum::IntoStaticStr,
+)]
+#[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum EventType {
     Login,
@@ -42,6 +55,7 @@ pub enum EventType {
     SessionsEnded,
     GrantEnded,
     RefreshTokenReused,
+    NewPasswordRequired,
     Suspended,
     Resumed,
     Deleted,
@@ -61,6 +75,33 @@ pub struct Event {
     pub time: i64,
     pub kind: String,
     pub source: String,
+    pub client_id: Option<String>,
+}
+
+/// Who has caused an event.
+#[derive(Clone)]
+pub struct EventOrigin {
+    /// An IP address, or `support`.
+    pub source: String,
+    pub client_id: Option<String>,
+}
+
+impl From<&Browser> for EventOrigin {
+    fn from(browser: &Browser) -> Self {
+        Self { client_id: browser.client_id.clone(), ..browser.source.into() }
+    }
+}
+
+impl From<IpAddr> for EventOrigin {
+    fn from(source: IpAddr) -> Self {
+        Self { source: source.to_string(), client_id: None }
+    }
+}
+
+impl From<&str> for EventOrigin {
+    fn from(source: &str) -> Self {
+        Self { source: source.to_owned(), client_id: None }
+    }
 }
 
 impl EventType {
@@ -91,14 +132,21 @@ pub(super) async fn store_event(
     transaction: &Transaction,
     account_id: Option<&str>,
     kind: EventType,
-    source: &str,
+    EventOrigin { source, client_id }: &EventOrigin,
 ) -> Result<(), DatabaseError> {
     let id = account_id.map_or_else(create_uuid, str::to_owned);
     // The lock keeps a concurrent deletion of the account from missing the event.
     transaction.acquire_shared_lock(&format!("events {id}")).await?;
-    let sql = "INSERT INTO events (account_id, time, type, source) SELECT $1, $2, $3, $4
-        WHERE (SELECT count(email) FROM accounts WHERE id = $1) = $5";
-    let parameters = params![&id, get_time_ms(), kind.to_string(), source, account_id.is_some()];
+    let sql = "INSERT INTO events (account_id, time, type, source, client_id)
+        SELECT $1, $2, $3, $4, $6 WHERE (SELECT count(email) FROM accounts WHERE id = $1) = $5";
+    let parameters = params![
+        &id,
+        get_time_ms(),
+        kind.to_string(),
+        source,
+        account_id.is_some(),
+        client_id.as_ref()
+    ];
     transaction.execute(sql, parameters).await?;
     if account_id.is_none() || kind.get_category() == EventCategory::Failures {
         let sql = "DELETE FROM events WHERE account_id = $1 AND type = $2 AND time <= (
@@ -110,11 +158,33 @@ pub(super) async fn store_event(
     Ok(())
 }
 
+/// Stores the event of an account's deletion, if a webhook may need it.
+pub(super) async fn store_deletion_event(
+    store: &AccountStore,
+    transaction: &Transaction,
+    account_id: &str,
+    EventOrigin { source, client_id }: &EventOrigin,
+) -> Result<(), DatabaseError> {
+    let sql = "INSERT INTO events (account_id, sealed_account_id, time, type, source, client_id)
+        SELECT $1, $2, $3, 'deleted', $4, $5 WHERE EXISTS (SELECT 1 FROM webhook_cursors)";
+    let (pseudonym, sealed_id) =
+        (store.derive_pseudonym(account_id), store.seal_account_id(account_id));
+    let values = params![pseudonym, sealed_id, get_time_ms(), source, client_id.as_ref()];
+    transaction.execute(sql, values).await.map(drop)
+}
+
+/// The events that a webhook lacks stay until it has them, under the account's pseudonym.
 pub(super) async fn delete_events(
+    store: &AccountStore,
     transaction: &Transaction,
     account_id: &str,
 ) -> Result<(), DatabaseError> {
     transaction.acquire_lock(&format!("events {account_id}")).await?;
+    let sql = "UPDATE events SET account_id = $2, sealed_account_id = $3
+        WHERE account_id = $1 AND time >= (SELECT min(time) FROM webhook_cursors)";
+    let (pseudonym, sealed_id) =
+        (store.derive_pseudonym(account_id), store.seal_account_id(account_id));
+    transaction.execute(sql, params![account_id, pseudonym, sealed_id]).await?;
     let sql = "DELETE FROM events WHERE account_id = $1";
     transaction.execute(sql, params![account_id]).await.map(drop)
 }
@@ -128,13 +198,20 @@ pub async fn list_events(
 ) -> Result<Vec<Event>, DatabaseError> {
     let kinds = EventType::iter().filter(|kind| kind.get_category() == category);
     let kinds: Vec<_> = kinds.map(|kind| kind.to_string()).collect();
-    let sql = "SELECT time, type, source FROM (
-            SELECT time, type, source FROM events WHERE account_id = $1
+    let sql = "SELECT time, type, source, client_id FROM (
+            SELECT time, type, source, client_id FROM events WHERE account_id = $1
             UNION ALL
-            SELECT login_time, 'login', source FROM sessions
+            SELECT login_time, 'login', source, login_client_id FROM sessions
             WHERE account_id = $1 AND is_event_pending = 1
         ) AS history WHERE type = ANY($2) AND time > $3 ORDER BY time DESC LIMIT $4";
     let rows = database.query(sql, params![account_id, kinds, start_time, limit]).await?;
-    (rows.iter().map(|row| Ok(Event { time: row.get(0)?, kind: row.get(1)?, source: row.get(2)? })))
-        .collect()
+    (rows.iter().map(|row| {
+        Ok(Event {
+            time: row.get(0)?,
+            kind: row.get(1)?,
+            source: row.get(2)?,
+            client_id: row.get(3)?,
+        })
+    }))
+    .collect()
 }

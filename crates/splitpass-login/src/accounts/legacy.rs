@@ -45,6 +45,12 @@ pub struct Legacy {
     salt_cursor: Mutex<String>,
 }
 
+pub fn read_migration_key(config: &LegacyConfig) -> anyhow::Result<MigrationKey> {
+    let path = &config.migration_key_file;
+    MigrationKey::parse(&Zeroizing::new(read_text_file(path)?))
+        .with_context(|| format!("{} is invalid", path.display()))
+}
+
 impl Legacy {
     pub async fn open(
         config: &LegacyConfig,
@@ -53,9 +59,7 @@ impl Legacy {
     ) -> anyhow::Result<Self> {
         let is_valid = config.decoy_fraction.is_none_or(|it| (0.0..=1.0).contains(&it));
         ensure!(is_valid, "legacy.decoyFraction must be a number from 0 to 1");
-        let key_path = &config.migration_key_file;
-        let key = MigrationKey::parse(&Zeroizing::new(read_text_file(key_path)?))
-            .with_context(|| format!("{} is invalid", key_path.display()))?;
+        let key = read_migration_key(config)?;
         let open_table = || {
             LegacyAccounts::open(&cluster.client, key.clone(), &config.table)
                 .with_context(|| format!("cannot open {}", config.table.display()))

@@ -13,6 +13,7 @@ use super::cluster::VerifiedLogin;
 use super::events::EventType;
 use super::sessions::{
     Session, SessionCookie, StoredToken, TOMBSTONE_LIFETIME_MS, end_sessions, store_login_events,
+    store_redated_login_event,
 };
 use super::store::{AccountStore, AccountTransaction};
 use crate::config::Config;
@@ -23,14 +24,15 @@ use crate::http::{Browser, Cookie};
 use crate::secrets::{create_secret, hash_secret};
 use crate::service::Service;
 use crate::time::get_time_ms;
+use crate::webhooks::MAX_COMMIT_DELAY_MS;
 
 /// A logout that is further ahead was recorded by a wrong clock, and must not lock its user out.
 const MAX_CLOCK_SKEW_MS: i64 = 2000;
 
 const INSERTION: &str = "INSERT INTO sessions (id, browser_id, secret_hash, source, token,
-    login_time, expiry_time, account_id, epoch, is_event_pending)";
+    login_time, expiry_time, login_client_id, account_id, epoch, is_event_pending)";
 const IS_PLAIN: &str = "email IS NOT NULL AND is_suspended = 0 AND has_legacy_account = 0
-    AND has_factors = 0";
+    AND has_factors = 0 AND is_new_password_required = 0";
 
 /// Inserts the session if the login changes nothing else. It returns no row otherwise.
 ///
@@ -38,9 +40,9 @@ const IS_PLAIN: &str = "email IS NOT NULL AND is_suspended = 0 AND has_legacy_ac
 pub(super) const PLAIN_LOGIN_QUERY: BatchQuery = BatchQuery {
     postgresql: concatcp!(
         "WITH admitted AS MATERIALIZED (
-            SELECT * FROM unnest($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12) WITH ORDINALITY
-                AS input (id, browser_id, secret_hash, source, token, login_time, expiry_time,
-                    username, subject, generation, challenge_time, cookie_id, index)
+            SELECT * FROM unnest($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13)
+            WITH ORDINALITY AS input (id, browser_id, secret_hash, source, token, login_time,
+                expiry_time, client_id, username, subject, generation, challenge_time, cookie_id, index)
             CROSS JOIN LATERAL (
                 SELECT id AS account_id, session_epoch, email, is_email_verified, code_serial,
                     requested_code_serial, saved_code_serial
@@ -51,8 +53,8 @@ pub(super) const PLAIN_LOGIN_QUERY: BatchQuery = BatchQuery {
             WHERE cookie_id IS NULL OR (SELECT account_id FROM sessions WHERE id = cookie_id) IS NULL
         ), inserted AS (",
         INSERTION,
-        " SELECT id, browser_id, secret_hash, source, token, login_time, expiry_time, account_id,
-                session_epoch, 1
+        " SELECT id, browser_id, secret_hash, source, token, login_time, expiry_time, client_id,
+                account_id, session_epoch, 1
             FROM admitted ON CONFLICT DO NOTHING RETURNING secret_hash
         )
         SELECT account_id, session_epoch, email, is_email_verified, code_serial,
@@ -61,17 +63,17 @@ pub(super) const PLAIN_LOGIN_QUERY: BatchQuery = BatchQuery {
     ),
     sqlite: concatcp!(
         INSERTION,
-        " SELECT $1, $2, $3, $4, $5, $6, $7, id, session_epoch, 1 FROM accounts
-        WHERE username = $8 AND subject = $9 AND generation = $10 AND logout_time <= $11
-            AND (SELECT account_id FROM sessions WHERE id = $12) IS NULL AND ",
+        " SELECT $1, $2, $3, $4, $5, $6, $7, $8, id, session_epoch, 1 FROM accounts
+        WHERE username = $9 AND subject = $10 AND generation = $11 AND logout_time <= $12
+            AND (SELECT account_id FROM sessions WHERE id = $13) IS NULL AND ",
         IS_PLAIN,
         " ON CONFLICT DO NOTHING RETURNING account_id, epoch AS session_epoch,
-            (SELECT email FROM accounts WHERE username = $8) AS email,
-            (SELECT is_email_verified FROM accounts WHERE username = $8) AS is_email_verified,
-            (SELECT code_serial FROM accounts WHERE username = $8) AS code_serial,
-            (SELECT requested_code_serial FROM accounts WHERE username = $8)
+            (SELECT email FROM accounts WHERE username = $9) AS email,
+            (SELECT is_email_verified FROM accounts WHERE username = $9) AS is_email_verified,
+            (SELECT code_serial FROM accounts WHERE username = $9) AS code_serial,
+            (SELECT requested_code_serial FROM accounts WHERE username = $9)
                 AS requested_code_serial,
-            (SELECT saved_code_serial FROM accounts WHERE username = $8) AS saved_code_serial"
+            (SELECT saved_code_serial FROM accounts WHERE username = $9) AS saved_code_serial"
     ),
 };
 
@@ -91,6 +93,7 @@ struct Draft {
     token: StoredToken,
     login_time: i64,
     expiry_time: i64,
+    client_id: Option<String>,
 }
 
 impl NewSession {
@@ -106,8 +109,7 @@ impl NewSession {
 
     /// Logs and counts the login, whose event is the session's row.
     pub fn report(&self, store: &AccountStore, browser: &Browser) {
-        let source = browser.source.to_string();
-        store.report_event(Some(&self.session.account_id), EventType::Login, &source);
+        store.report_event(Some(&self.session.account_id), EventType::Login, &browser.into());
     }
 }
 
@@ -121,10 +123,11 @@ impl Draft {
             token: StoredToken::encode(&login.certified),
             login_time,
             expiry_time: login_time + get_lifetime(config).as_millis() as i64,
+            client_id: browser.client_id.clone(),
         }
     }
 
-    /// Returns the first seven values of [`INSERTION`].
+    /// Returns the first eight values of [`INSERTION`].
     fn list_values(&self, id: &str) -> Vec<crate::database::Value> {
         params![
             id,
@@ -134,6 +137,7 @@ impl Draft {
             self.token.0.as_slice(),
             self.login_time,
             self.expiry_time,
+            self.client_id.as_ref(),
         ]
     }
 }
@@ -156,6 +160,11 @@ pub async fn try_plain_login(
     ]);
     let Some(row) = state.session_inserter.run(parameters).await? else { return Ok(None) };
     let Draft { secret, browser_secret, token, login_time, .. } = draft;
+    if !service.config.webhooks.is_empty() && get_time_ms() - login_time > MAX_COMMIT_DELAY_MS {
+        let transaction = service.database.begin().await?;
+        store_redated_login_event(&transaction, &id).await?;
+        transaction.commit().await?;
+    }
     let session = Session {
         id,
         account_id: row.get("account_id")?,
@@ -245,8 +254,8 @@ pub async fn start_session(
     }
     let id = renewed_id.unwrap_or_else(|| login.id.clone());
     let sql = "UPDATE sessions SET browser_id = $2, secret_hash = $3, source = $4, token = $5,
-            login_time = $6, expiry_time = $7, account_id = $8, epoch = $9, is_event_pending = 1,
-            factor = $10
+            login_time = $6, expiry_time = $7, login_client_id = $8, account_id = $9, epoch = $10,
+            is_event_pending = 1, factor = $11
         WHERE id = $1";
     let mut parameters = draft.list_values(&id);
     parameters.extend(params![&account.id, account.session_epoch, factor.map(<&str>::from)]);
@@ -255,6 +264,10 @@ pub async fn start_session(
         Ok(0) => return Err(ErrorCode::InvalidCredentials.into()),
         result => result?,
     };
+    // A webhook's cursor may have passed the time of the password.
+    if password_time.is_some() {
+        store_redated_login_event(transaction, &id).await?;
+    }
     let Draft { secret, browser_secret, token, login_time, .. } = draft;
     let session = Session {
         id,

@@ -24,8 +24,9 @@ pub use self::account::Account;
 pub use self::address::{find_address_problem, normalize_address};
 pub use self::cluster::{ClusterClient, ClusterFile, VerifiedLogin};
 pub use self::decoys::raise_decoy_fraction;
-pub use self::events::{EventCategory, EventType, list_events};
+pub use self::events::{EventCategory, EventOrigin, EventType, list_events};
 use self::legacy::Legacy;
+pub use self::legacy::read_migration_key;
 pub use self::lookups::look_up_login;
 pub use self::sessions::{
     AccountSummary, SESSION_COLUMNS, SESSION_CONDITION, Session, can_end_session, confirm_session,

@@ -62,7 +62,9 @@ pub async fn end_listed_session(
         forget_browser_id(transaction, &browser_id).await?;
     }
     match row.get::<Option<String>>("offline_client_id")? {
-        Some(_) => transaction.add_event(Some(&account.id), EventType::GrantEnded),
+        Some(client_id) => {
+            transaction.add_client_event(&account.id, EventType::GrantEnded, client_id)
+        }
         None => transaction.add_event(Some(&account.id), EventType::SessionEnded),
     }
     Ok(())

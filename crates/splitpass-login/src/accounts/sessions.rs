@@ -243,7 +243,7 @@ pub(super) async fn end_sessions(
         release_sessions(transaction, &ids).await?;
         let sql = "UPDATE sessions SET login_time = 0, expiry_time = $2, epoch = NULL,
                 is_event_pending = 0, account_id = NULL, secret_hash = NULL, source = NULL,
-                token = NULL, factor = NULL
+                login_client_id = NULL, token = NULL, factor = NULL
             WHERE id = ANY($1)";
         transaction.execute(sql, params![ids, get_time_ms() + TOMBSTONE_LIFETIME_MS]).await?;
     }
@@ -264,10 +264,24 @@ pub(super) async fn store_login_events(
     transaction: &Transaction,
     ids: &[String],
 ) -> Result<(), DatabaseError> {
-    let sql = "INSERT INTO events (account_id, time, type, source)
-        SELECT account_id, login_time, 'login', source FROM sessions
+    let sql = "INSERT INTO events (account_id, time, type, source, client_id)
+        SELECT account_id, login_time, 'login', source, login_client_id FROM sessions
         WHERE id = ANY($1) AND is_event_pending = 1";
     transaction.execute(sql, params![ids.to_vec()]).await.map(drop)
+}
+
+/// Stores the pending login event of a session with the current time.
+pub(super) async fn store_redated_login_event(
+    transaction: &Transaction,
+    id: &str,
+) -> Result<(), DatabaseError> {
+    let sql = "UPDATE sessions SET is_event_pending = 0 WHERE id = $1 AND is_event_pending = 1";
+    if transaction.execute(sql, params![id]).await? == 1 {
+        let sql = "INSERT INTO events (account_id, time, type, source, client_id)
+            SELECT account_id, $2, 'login', source, login_client_id FROM sessions WHERE id = $1";
+        transaction.execute(sql, params![id, get_time_ms()]).await?;
+    }
+    Ok(())
 }
 
 pub(super) fn list_ids(rows: &[Row]) -> Result<Vec<String>, DatabaseError> {

@@ -5,7 +5,7 @@ use std::ops::Deref;
 use tokio::sync::Notify;
 
 use super::account::Account;
-use super::events::{self, EventType};
+use super::events::{self, EventOrigin, EventType};
 use super::sessions;
 use crate::database::{Database, DatabaseError, Store, Transaction, params};
 use crate::metrics::{LabeledCounter, Metrics};
@@ -25,8 +25,8 @@ pub struct AccountStore {
     pub database: Database,
     /// Notified when a message may have become due.
     pub outbox_signal: Notify,
-    /// From `lookupKey`, because a factor outlasts every one of the `cookieKeys`.
-    pub factor_keys: SealingKeys,
+    /// From `lookupKey`, for stored secrets, which outlast every one of the `cookieKeys`.
+    pub permanent_keys: SealingKeys,
     lookup_key: String,
     event_counter: LabeledCounter,
 }
@@ -39,26 +39,25 @@ pub struct AccountTransaction<'a> {
     /// Whether the sender should wake up after the commit.
     pub has_message: bool,
     transaction: Transaction,
-    /// That of the events: an IP address, or `support`.
-    source: String,
-    events: Vec<(Option<String>, EventType)>,
+    origin: EventOrigin,
+    events: Vec<(Option<String>, EventType, EventOrigin)>,
 }
 
 impl AccountStore {
     pub fn new(database: Database, lookup_key: String, metrics: &Metrics) -> Self {
         let event_counter = events::create_event_counter(metrics);
-        let factor_keys = SealingKeys::new(std::slice::from_ref(&lookup_key));
-        Self { database, outbox_signal: Notify::new(), factor_keys, lookup_key, event_counter }
+        let permanent_keys = SealingKeys::new(std::slice::from_ref(&lookup_key));
+        Self { database, outbox_signal: Notify::new(), permanent_keys, lookup_key, event_counter }
     }
 
-    pub async fn begin(&self, source: impl ToString) -> Result<AccountTransaction<'_>> {
-        let source = source.to_string();
+    pub async fn begin(&self, origin: impl Into<EventOrigin>) -> Result<AccountTransaction<'_>> {
+        let origin = origin.into();
         let transaction = self.database.begin().await?;
         Ok(AccountTransaction {
             store: self,
             has_message: false,
             transaction,
-            source,
+            origin,
             events: Vec::new(),
         })
     }
@@ -90,9 +89,15 @@ impl AccountStore {
     }
 
     /// An event describes something that has happened, so a failure to store it is only logged.
-    pub async fn record_event(&self, id: Option<&str>, kind: EventType, source: impl ToString) {
+    pub async fn record_event(
+        &self,
+        id: Option<&str>,
+        kind: EventType,
+        origin: impl Into<EventOrigin>,
+    ) {
+        let origin = origin.into();
         let result = async {
-            let mut transaction = self.begin(source).await?;
+            let mut transaction = self.begin(origin).await?;
             transaction.add_event(id, kind);
             transaction.commit().await
         };
@@ -102,12 +107,12 @@ impl AccountStore {
     }
 
     /// Logs and counts an event that has been stored.
-    pub(super) fn report_event(&self, id: Option<&str>, kind: EventType, source: &str) {
-        let kind: &str = kind.into();
+    pub(super) fn report_event(&self, id: Option<&str>, kind: EventType, origin: &EventOrigin) {
+        let (kind, source, client): (&str, _, _) = (kind.into(), &origin.source, &origin.client_id);
         match id.map(|id| self.derive_pseudonym(id)) {
             Some(pseudonym) => {
                 self.event_counter.increment(kind);
-                tracing::info!("type" = kind, pseudonym, source, "event");
+                tracing::info!("type" = kind, pseudonym, source, client, "event");
             }
             None => tracing::info!(request = kind, source, "request without effect"),
         }
@@ -120,6 +125,14 @@ impl AccountStore {
     /// Returns what stands for `id` in the log and after a deletion.
     pub fn derive_pseudonym(&self, id: &str) -> String {
         hex::encode(&self.compute_mac(&format!("pseudonym {id}"))[..16])
+    }
+
+    pub(super) fn seal_account_id(&self, id: &str) -> String {
+        self.permanent_keys.seal("account id", &id)
+    }
+
+    pub fn unseal_account_id(&self, text: &str) -> Option<String> {
+        self.permanent_keys.unseal("account id", text)
     }
 
     /// Every attempt to send a message has the same link, which a copy of the database does not reveal.
@@ -175,7 +188,8 @@ impl AccountTransaction<'_> {
                 generation = $5, is_suspended = $6, is_link_required = $7, is_reset_guarded = $8,
                 is_change_pending = $9, session_epoch = $10, link_epoch = $11, logout_time = $12,
                 code_serial = $13, requested_code_serial = $14, saved_code_serial = $15,
-                cleanup_time = coalesce($16, cleanup_time), has_factors = $17
+                cleanup_time = coalesce($16, cleanup_time), has_factors = $17,
+                is_new_password_required = $18, password_time = $19
             WHERE id = $1";
         let parameters = params![
             &account.id,
@@ -195,6 +209,8 @@ impl AccountTransaction<'_> {
             account.codes.saved,
             cleanup_time,
             account.has_factors,
+            account.is_new_password_required,
+            account.password_time,
         ];
         self.execute(sql, parameters).await?;
         if ends_sessions {
@@ -229,17 +245,28 @@ impl AccountTransaction<'_> {
     /// Without `account_id`, the commit does the same work and keeps nothing. A commit delays other
     /// requests, whose response times would otherwise show which addresses have an account.
     pub fn add_event(&mut self, account_id: Option<&str>, kind: EventType) {
-        self.events.push((account_id.map(str::to_owned), kind));
+        self.events.push((account_id.map(str::to_owned), kind, self.origin.clone()));
+    }
+
+    /// For an event that concerns `client_id`, whichever client the browser came from.
+    pub fn add_client_event(&mut self, account_id: &str, kind: EventType, client_id: String) {
+        let origin = EventOrigin { client_id: Some(client_id), ..self.origin.clone() };
+        self.events.push((Some(account_id.to_owned()), kind, origin));
     }
 
     pub async fn commit(self) -> Result<()> {
-        let Self { store, has_message, transaction, source, events } = self;
-        for (account_id, kind) in &events {
-            events::store_event(&transaction, account_id.as_deref(), *kind, &source).await?;
+        let Self { store, has_message, transaction, events, .. } = self;
+        for (account_id, kind, origin) in &events {
+            match (account_id.as_deref(), *kind) {
+                (Some(id), EventType::Deleted) => {
+                    events::store_deletion_event(store, &transaction, id, origin).await?
+                }
+                (id, kind) => events::store_event(&transaction, id, kind, origin).await?,
+            }
         }
         transaction.commit().await?;
-        for (account_id, kind) in events {
-            store.report_event(account_id.as_deref(), kind, &source);
+        for (account_id, kind, origin) in events {
+            store.report_event(account_id.as_deref(), kind, &origin);
         }
         if has_message {
             store.outbox_signal.notify_one();
@@ -249,7 +276,7 @@ impl AccountTransaction<'_> {
 
     pub(super) async fn delete_history(&self, account_id: &str) -> Result<()> {
         sessions::end_account_sessions(self, account_id, i64::MAX).await?;
-        events::delete_events(self, account_id).await
+        events::delete_events(self.store, self, account_id).await
     }
 
     /// A sign-up link names no account, so no epoch can end it.

@@ -211,7 +211,7 @@ pub(super) async fn log_out(
 ) -> Reply {
     let session =
         if is_everywhere { find_unconfirmed_session(&service, &browser).await? } else { None };
-    let mut transaction = service.accounts.store.begin(browser.source).await?;
+    let mut transaction = service.accounts.store.begin(&browser).await?;
     logins::lock_browser(&transaction, &browser).await?;
     if is_everywhere {
         let mut account = lock_owner(&transaction, session, &owner).await?;
@@ -231,7 +231,7 @@ pub(super) async fn begin_with_session<'a>(
     owner: &Owner,
 ) -> Result<(AccountTransaction<'a>, Account), ApiError> {
     let session = find_session(service, browser).await?.ok_or(ErrorCode::LoginRequired)?;
-    let transaction = service.accounts.store.begin(browser.source).await?;
+    let transaction = service.accounts.store.begin(browser).await?;
     let account = lock_owner(&transaction, Some(session), owner).await?;
     Ok((transaction, account))
 }
@@ -245,7 +245,7 @@ async fn begin_with_password<'a>(
 ) -> Result<(AccountTransaction<'a>, Option<Account>), ApiError> {
     logins::use_challenge(&service.database, login).await?;
     let session = find_session(service, browser).await?;
-    let transaction = service.accounts.store.begin(browser.source).await?;
+    let transaction = service.accounts.store.begin(browser).await?;
     let sql = "SELECT * FROM accounts WHERE username = $1 AND subject = $2 FOR UPDATE";
     let row =
         transaction.query_optional(sql, params![&login.username, login.get_subject()]).await?;

@@ -182,7 +182,7 @@ async fn begin_with_login<'a>(
     owner: &Owner,
 ) -> Result<(AccountTransaction<'a>, Account, Login), ApiError> {
     let session = find_session(service, browser).await?;
-    let transaction = service.accounts.store.begin(browser.source).await?;
+    let transaction = service.accounts.store.begin(browser).await?;
     logins::lock_browser(&transaction, browser).await?;
     if let Some(pending) = PendingLogin::find(&transaction, browser, session.as_ref()).await?
         && let Some(account) = Account::find_by_id(&transaction, &pending.account_id).await?
@@ -208,7 +208,7 @@ async fn begin_change<'a>(
     owner: &Owner,
 ) -> Result<(AccountTransaction<'a>, Session, Account), ApiError> {
     let session = find_session(service, browser).await?.ok_or(ErrorCode::LoginRequired)?;
-    let transaction = service.accounts.store.begin(browser.source).await?;
+    let transaction = service.accounts.store.begin(browser).await?;
     let account = lock_owner(&transaction, Some(session.clone()), owner).await?;
     Ok((transaction, session, account))
 }

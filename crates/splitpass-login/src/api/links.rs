@@ -35,8 +35,14 @@ pub(super) async fn request_mail(
     Body(MailRequest { kind, email, return_path }): Body<MailRequest>,
 ) -> Reply {
     let (email, source) = (parse_recipient(&email)?, browser.source.to_string());
-    let mut transaction = service.accounts.store.begin(&source).await?;
-    let request = LinkRequest { kind, email, return_path: ReturnPath::from(return_path), source };
+    let mut transaction = service.accounts.store.begin(&browser).await?;
+    let request = LinkRequest {
+        kind,
+        email,
+        return_path: ReturnPath::from(return_path),
+        source,
+        client_id: browser.client_id,
+    };
     add_link_request(&mut transaction, request).await?;
     transaction.commit().await?;
     Ok(Json(Empty {}))
@@ -70,7 +76,7 @@ pub(super) async fn claim_link(
     browser: Browser,
     Body(body): Body<LinkBody>,
 ) -> Reply<Value> {
-    let transaction = service.accounts.store.begin(browser.source).await?;
+    let transaction = service.accounts.store.begin(&browser).await?;
     let (link, mut account) =
         links::claim_link(&transaction, &browser, body.link.get_token()).await?;
     // A reset replaces the recovery code, so the next new password may come with a new one.
@@ -89,9 +95,16 @@ pub(super) async fn claim_link(
     };
     let tickets: BTreeMap<_, _> = actions.iter().filter_map(issue_ticket).collect();
     transaction.commit().await?;
-    Ok(Json(
-        json!({ "username": account.username, "subject": account.subject, "tickets": tickets }),
-    ))
+    let mut reply =
+        json!({ "username": account.username, "subject": account.subject, "tickets": tickets });
+    if account.is_new_password_required {
+        reply["oldPassword"] = json!({
+            "email": account.email,
+            "generation": account.generation,
+            "isImported": account.is_unmoved(),
+        });
+    }
+    Ok(Json(reply))
 }
 
 pub(super) async fn find_outcome(

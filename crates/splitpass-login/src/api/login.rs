@@ -28,6 +28,7 @@ use crate::log::log_error;
 use crate::mail::{Template, add_notice};
 use crate::oidc::finish_authorization;
 use crate::service::Service;
+use crate::time::get_time_ms;
 
 /// A concurrent login of the browser or the account can make an attempt start again.
 const MAX_ATTEMPT_COUNT: usize = 3;
@@ -130,7 +131,7 @@ pub(super) async fn report_failure(
         Failure::Throttled => EventType::ReportedThrottled,
         Failure::Unavailable => EventType::ReportedUnavailable,
     };
-    store.record_event(account.map(|it| it.id).as_deref(), kind, browser.source).await;
+    store.record_event(account.map(|it| it.id).as_deref(), kind, &browser).await;
     Ok(Json(Empty {}))
 }
 
@@ -148,7 +149,7 @@ pub(super) async fn check_legacy_password(
     let legacy_id = account.as_ref().filter(|it| it.is_unmoved()).map_or(&username, |it| &it.id);
     let result = legacy.check_password(legacy_id.clone(), password).await;
     if result.as_ref().is_err_and(|error| error.code == ErrorCode::InvalidCredentials) {
-        state.store.record_event(account_id, EventType::WrongLegacyPassword, browser.source).await;
+        state.store.record_event(account_id, EventType::WrongLegacyPassword, &browser).await;
     }
     let deletion_key = result?;
 
@@ -156,6 +157,9 @@ pub(super) async fn check_legacy_password(
     let ticket = (state.cluster.format_ticket(&username, Action::Register))
         .filter(|_| account_id == Some(&current.id) && current.is_unmoved())
         .ok_or(ErrorCode::InvalidCredentials)?;
+    if current.is_new_password_required {
+        return Err(ErrorCode::NewPasswordRequired.into());
+    }
     // The ticket sets any password, and gives its holder the recovery code.
     if current.is_link_required {
         return Err(ErrorCode::LinkRequired.into());
@@ -264,7 +268,7 @@ async fn admit_account<'a>(
     browser: &Browser,
     username: &str,
 ) -> Result<(AccountTransaction<'a>, Account), ApiError> {
-    let mut transaction = service.accounts.store.begin(browser.source).await?;
+    let mut transaction = service.accounts.store.begin(browser).await?;
     logins::lock_browser(&transaction, browser).await?;
     let account = transaction.lock_by_username(username).await?;
     let account = account.ok_or(ErrorCode::InvalidCredentials)?;
@@ -295,8 +299,9 @@ async fn apply_login(
     }
     logins::check_logout_time(login, account.logout_time)?;
     let claims = &login.certified.statement;
+    let has_password_link = link.as_ref().is_some_and(|link| link.purpose == LinkPurpose::Password);
     let is_reset_after_loss = account.generation == login.get_generation()
-        && link.as_ref().is_some_and(|link| link.purpose == LinkPurpose::Password)
+        && has_password_link
         && claims.provider_reset_version == Some(claims.generation)
         && may_follow_loss(claims);
     let is_recorded_lost = is_recorded_lost || is_reset_after_loss;
@@ -305,7 +310,17 @@ async fn apply_login(
     }
     let is_recorded = account.generation == login.get_generation()
         && account.subject == Some(login.get_subject());
-    if is_recorded_lost || !is_recorded {
+    let is_new = is_recorded_lost || !is_recorded;
+    // Whoever knows the old password can set another at the operators.
+    if account.is_new_password_required && !(is_new && has_password_link) {
+        return Err(ErrorCode::NewPasswordRequired.into());
+    }
+    if is_new {
+        // An imported user's first login keeps the old system's password.
+        if has_password_link || !account.is_unmoved() {
+            account.password_time = get_time_ms();
+        }
+        account.is_new_password_required = false;
         record_password(transaction, browser, account, login, is_recorded_lost).await?;
     }
     if let (Some(token), Some(link)) = (link_token, link) {

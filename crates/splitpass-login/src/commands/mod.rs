@@ -1,14 +1,11 @@
 //! The commands.
 
-mod import_users;
 pub mod serve;
-mod support;
 
-use std::path::PathBuf;
 use std::process::ExitCode;
 
-use self::support::SupportCommand;
 use crate::accounts::AccountStore;
+use crate::administration::{Actor, Context, Files, Operation};
 use crate::config::Config;
 use crate::database::Database;
 use crate::metrics::Metrics;
@@ -18,15 +15,8 @@ use crate::secrets::Secrets;
 pub enum Command {
     /// Create the tables of a new deployment
     CreateDatabase,
-    /// Add the users of a CSV or JSON file with the columns id and email
-    ImportUsers {
-        file: PathBuf,
-        /// Treat these columns as absent
-        #[arg(long, value_name = "NAMES", value_delimiter = ',')]
-        ignore_columns: Vec<String>,
-    },
     #[command(flatten)]
-    Support(SupportCommand),
+    Operation(Operation),
 }
 
 pub async fn run_command(
@@ -34,25 +24,16 @@ pub async fn run_command(
     config: Config,
     is_json: bool,
 ) -> anyhow::Result<ExitCode> {
-    match command {
-        Command::CreateDatabase => {
-            Database::create(&config).await?;
-            println!("The database has all tables.");
-        }
-        Command::ImportUsers { file, ignore_columns } => {
-            let (store, _) = open_store(&config).await?;
-            return import_users::import_users(&store, &file, ignore_columns).await;
-        }
-        Command::Support(command) => {
-            let (store, secrets) = open_store(&config).await?;
-            let output = command.run(&config, &secrets, &store).await?;
-            println!("{}", if is_json { output.json.to_string() } else { output.text });
-        }
-    }
-    Ok(ExitCode::SUCCESS)
-}
-
-async fn open_store(config: &Config) -> anyhow::Result<(AccountStore, Secrets)> {
-    let (secrets, database) = (Secrets::read(&config.secrets_file)?, Database::open(config).await?);
-    Ok((AccountStore::new(database, secrets.lookup_key.clone(), &Metrics::default()), secrets))
+    let Command::Operation(operation) = command else {
+        Database::create(&config).await?;
+        println!("The database has all tables.");
+        return Ok(ExitCode::SUCCESS);
+    };
+    let (secrets, database) =
+        (Secrets::read(&config.secrets_file)?, Database::open(&config).await?);
+    let store = AccountStore::new(database, secrets.lookup_key.clone(), &Metrics::default());
+    let files = Files { config, secrets };
+    let output = operation.run(&Context::new(&files, &store, None), &Actor::for_command()).await?;
+    println!("{}", if is_json { output.json.to_string() } else { output.text });
+    Ok(if output.has_rejections { ExitCode::FAILURE } else { ExitCode::SUCCESS })
 }

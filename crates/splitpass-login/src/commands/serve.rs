@@ -3,15 +3,18 @@
 use std::io::Write as _;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::administration::{self, Files};
 use crate::config::Config;
 use crate::http::{Server, load_tls_acceptor};
+use crate::jobs::repeat_job;
 use crate::log::log_error;
 use crate::secrets::Secrets;
 use crate::service::Service;
-use crate::{accounts, oidc};
+use crate::{accounts, oidc, webhooks};
 
 /// Serves until SIGTERM or SIGINT, and reloads on SIGHUP.
 pub async fn serve(config: Config, config_path: &Path) -> anyhow::Result<()> {
@@ -19,11 +22,18 @@ pub async fn serve(config: Config, config_path: &Path) -> anyhow::Result<()> {
     let mut hangup = signal(SignalKind::hangup())?;
     let service = Service::open(config).await?;
     oidc::store_signing_keys(&service, None).await?;
+    service.clients.refresh(&service, None).await?;
+    webhooks::create_cursors(&service).await?;
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let server = Server::start(&service).await?;
-    let account_jobs = tokio::spawn(accounts::run_jobs(Arc::clone(&service)));
-    let oidc_jobs = tokio::spawn(oidc::run_jobs(Arc::clone(&service)));
+    let mut tasks = Vec::from_iter(administration::start_server(&server).await?);
+    tasks.extend([
+        tokio::spawn(accounts::run_jobs(Arc::clone(&service))),
+        tokio::spawn(oidc::run_jobs(Arc::clone(&service))),
+        tokio::spawn(webhooks::run_jobs(Arc::clone(&service))),
+        tokio::spawn(poll_clients(Arc::clone(&service))),
+    ]);
     let Config { origin, host, port, .. } = &service.config;
     // `println` would panic if the reader has gone.
     let _ = writeln!(std::io::stdout(), "Serving {origin} on {host}:{port}");
@@ -44,11 +54,16 @@ pub async fn serve(config: Config, config_path: &Path) -> anyhow::Result<()> {
         () = reload_on_request => {}
     }
     service.shutdown.cancel();
-    let ((), account_result, oidc_result) = tokio::join!(server.drain(), account_jobs, oidc_jobs);
-    Ok(account_result.and(oidc_result)?)
+    let ((), results) = tokio::join!(server.drain(), futures::future::join_all(tasks));
+    Ok(results.into_iter().collect::<Result<_, _>>()?)
 }
 
-/// Adopts the clients and APIs, the keys of `secrets.json` and the certificate, if all of them are valid.
+async fn poll_clients(service: Arc<Service>) {
+    let refresh = || async { service.clients.refresh(&service, None).await.map(|()| false) };
+    repeat_job(&service, "clients", Duration::from_secs(1), refresh).await;
+}
+
+/// Adopts the clients, APIs and tokens, the keys of `secrets.json` and the certificate, if all are valid.
 async fn reload(server: &Server, config_path: &Path) -> anyhow::Result<()> {
     let (service, config) = (&server.service, Config::read(config_path)?);
     let secrets = Secrets::read(&config.secrets_file)?;
@@ -62,12 +77,19 @@ async fn reload(server: &Server, config_path: &Path) -> anyhow::Result<()> {
     let tls = config.tls.as_ref().map(load_tls_acceptor).transpose()?;
     oidc::store_signing_keys(service, Some(&settings)).await?;
 
-    service.replace_cookie_keys(&secrets.cookie_keys);
-    service.oidc.replace_settings(settings);
+    let cookie_keys = secrets.cookie_keys.clone();
+    service.clients.refresh(service, Some(Files { config: config.clone(), secrets })).await?;
+    service.replace_cookie_keys(&cookie_keys);
     server.tls.store(tls.map(Arc::new));
+    let mut administration = config.administration.clone();
+    if let (Some(new), Some(old)) = (&mut administration, &service.config.administration) {
+        new.tokens.clone_from(&old.tokens);
+    }
     let Config { apis, clients, tls, secrets_file, .. } = service.config.clone();
-    if (Config { apis, clients, tls, secrets_file, ..config }) != service.config {
-        tracing::warn!("login.json has changes beyond apis, clients and tls, which need a restart");
+    if (Config { administration, apis, clients, tls, secrets_file, ..config }) != service.config {
+        tracing::warn!(
+            "login.json has changes beyond apis, clients, tokens and tls, which need a restart"
+        );
     }
     Ok(())
 }

@@ -114,7 +114,7 @@ impl Factor {
 
     fn seal_secret(&self, store: &AccountStore, account_id: &str) -> String {
         let json = serde_json::to_string(&self.secret).expect("every map has text keys");
-        store.factor_keys.seal(&build_purpose(account_id, &self.id), &json)
+        store.permanent_keys.seal(&build_purpose(account_id, &self.id), &json)
     }
 }
 
@@ -146,7 +146,7 @@ pub(super) async fn load_factors(
         let id: String = row.get("id")?;
         let purpose = build_purpose(account_id, &id);
         let json: Option<String> =
-            store.factor_keys.unseal(&purpose, &row.get::<String>("secret")?);
+            store.permanent_keys.unseal(&purpose, &row.get::<String>("secret")?);
         let secret = json.and_then(|json| serde_json::from_str(&json).ok());
         let secret = secret.context("cannot decrypt a factor; lookupKey may have changed")?;
         Ok(Factor { id, name: row.get("name")?, creation_time: row.get("creation_time")?, secret })

@@ -8,9 +8,11 @@ use axum::extract::FromRequestParts;
 use http::header::COOKIE;
 use http::request::Parts;
 use http::{HeaderMap, HeaderValue};
+use percent_encoding::percent_decode;
 
 use crate::config::Config;
 use crate::secrets::hash_secret;
+use crate::service::Service;
 
 /// The sender of a request. The server adds it to each request's extensions.
 #[derive(Clone)]
@@ -21,6 +23,8 @@ pub struct Browser {
     pub browser_secret: Option<String>,
     /// The value of [`Cookie::Session`].
     pub session_cookie: Option<String>,
+    /// The existing client for which the page says that it was opened. It only labels events.
+    pub client_id: Option<String>,
 }
 
 /// A cookie that scripts cannot read and, over HTTPS, that no other host can set.
@@ -32,12 +36,15 @@ pub enum Cookie {
 }
 
 impl Browser {
-    pub fn new(config: &Config, source: IpAddr, headers: &HeaderMap) -> Self {
-        let read_value = |cookie: Cookie| find_cookie(headers, cookie.get_name(config));
+    pub fn new(service: &Service, source: IpAddr, headers: &HeaderMap) -> Self {
+        let read_value = |cookie: Cookie| find_cookie(headers, cookie.get_name(&service.config));
+        let client_id = (headers.get("login-client"))
+            .map(|value| percent_decode(value.as_bytes()).decode_utf8_lossy().into_owned());
         Self {
             source,
             browser_secret: read_value(Cookie::Browser),
             session_cookie: read_value(Cookie::Session),
+            client_id: client_id.filter(|id| service.oidc.has_client(id)),
         }
     }
 

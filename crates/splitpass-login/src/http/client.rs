@@ -1,4 +1,4 @@
-//! Requests to the applications and to a separate relay. Only `login.json` supplies their URLs.
+//! Requests to applications, webhooks and a separate relay. Only administrators supply their URLs.
 
 use std::sync::Arc;
 use std::time::Duration;

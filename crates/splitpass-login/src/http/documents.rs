@@ -50,12 +50,16 @@ impl Documents {
         let path = directory.join("index.html");
         let template = read_text_file(&path)?;
         anyhow::ensure!(template.contains("PAGE_DATA"), "{} is not the login page", path.display());
-        let view = ClusterView::new(&template, service.accounts.cluster.get_document());
+        let view =
+            ClusterView::new(&template, &service.config, service.accounts.cluster.get_document());
         Ok(Self { template, view: ArcSwap::from_pointee(view) })
     }
 
     pub fn render_page(&self, service: &Service, page: &Page) -> String {
-        let data = json!({ "serviceName": service.config.name, "page": page });
+        let mut data = json!({ "serviceName": service.config.name, "page": page });
+        if let Some(range_service) = &service.config.breached_passwords {
+            data["breachedPasswords"] = json!(range_service);
+        }
         let (start, end) = &self.get_view(service).halves;
         [start.as_str(), &escape_html(&data.to_string()), end].concat()
     }
@@ -96,27 +100,30 @@ impl Documents {
         if Arc::ptr_eq(&view.file, &file) {
             return view;
         }
-        let view = Arc::new(ClusterView::new(&self.template, file));
+        let view = Arc::new(ClusterView::new(&self.template, &service.config, file));
         self.view.store(Arc::clone(&view));
         view
     }
 }
 
 impl ClusterView {
-    fn new(template: &str, file: Arc<ClusterFile>) -> Self {
+    fn new(template: &str, config: &Config, file: Arc<ClusterFile>) -> Self {
         let document = serde_json::from_str(&file.json).expect("the cluster's JSON is valid");
+        let range_source = (config.breached_passwords.iter())
+            .map(|it| format!(" {}", it.range_url.origin().ascii_serialization()))
+            .join("");
         let sources = list_operator_sources(&document).join(" ");
         // Each page has a second policy with the exact sources, and a browser enforces both.
         let header_sources = if sources.len() > MAX_SOURCE_BYTES { "https:" } else { &sources };
         let policy = format!(
             "default-src 'none';script-src 'self' 'wasm-unsafe-eval';style-src 'self';\
-             img-src 'self';connect-src 'self' {header_sources};base-uri 'none';\
+             img-src 'self';connect-src 'self' {header_sources}{range_source};base-uri 'none';\
              frame-ancestors 'none';form-action 'none'"
         );
         let query = format!("digest={}", crate::secrets::hash_secret(&file.json));
         let fill_in = |half: &str| {
             let half = half.replace("CLUSTER_URL", &format!("/cluster.json?{query}"));
-            half.replace("OPERATOR_SOURCES", &sources)
+            half.replace("OPERATOR_SOURCES", &format!("{sources}{range_source}"))
         };
         let json = document.to_string();
         let mut gzipped_json = Vec::new();

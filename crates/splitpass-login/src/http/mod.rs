@@ -15,7 +15,8 @@ mod server;
 
 pub use self::browser::{Browser, Cookie, find_cookie, format_cookie};
 pub use self::client::HttpClient;
-pub use self::connections::load_tls_acceptor;
+pub use self::connections::{CLOSE_TIMEOUT, load_tls_acceptor};
 pub use self::documents::escape_html;
+pub use self::listener::open_listener;
 pub use self::requests::FailureCode;
 pub use self::server::Server;

@@ -81,7 +81,7 @@ pub async fn serve_request(
     let (kind, uri, method) = (classify_request(&head), head.uri.clone(), head.method.clone());
     let has_origin = head.headers.contains_key(header::ORIGIN);
     let source = find_source(server, peer.address, &head.headers);
-    let browser = Browser::new(&server.service.config, source, &head.headers);
+    let browser = Browser::new(&server.service, source, &head.headers);
     let mut response = match admit_request(server, kind, &head, (peer, source)) {
         None => run_handler(server, kind, (head, body), &browser).await,
         Some(refusal) => {
@@ -149,7 +149,9 @@ fn classify_request(head: &Parts) -> Kind {
         }
         path => match path.split('/').nth(1) {
             Some("api") => Kind::Api,
-            Some("account" | "login" | "logged-out" | "save-code") => Kind::SessionPage,
+            Some("account" | "login" | "logged-out" | "save-code" | "second-factor") => {
+                Kind::SessionPage
+            }
             _ => Kind::Other,
         },
     }

@@ -14,7 +14,7 @@ use super::smtp::{Failure, SmtpClient};
 use super::smtp_url::SmtpOptions;
 use super::templates::Template;
 use crate::accounts::links::{self, LINK_LIFETIME_MS, Link, LinkPurpose};
-use crate::accounts::{Account, EventType, create_uuid};
+use crate::accounts::{Account, EventOrigin, EventType, create_uuid};
 use crate::config::Config;
 use crate::log::log_error;
 use crate::metrics::{LabeledCounter, Metrics};
@@ -149,10 +149,10 @@ async fn compose_message(
     service: &Service,
     lease: &Lease,
     token: &str,
-    LinkRequest { kind, email, return_path, source }: LinkRequest,
+    LinkRequest { kind, email, return_path, source, client_id }: LinkRequest,
 ) -> anyhow::Result<Option<Message>> {
     let store = &service.accounts.store;
-    let mut transaction = store.begin(source).await?;
+    let mut transaction = store.begin(EventOrigin { source, client_id }).await?;
     let (account, _) = store.look_up(&transaction, &email).await?;
     let template = match (kind, &account) {
         (MailKind::SignUp, Some(account)) if account.is_registered() => Template::AlreadyRegistered,

@@ -31,6 +31,7 @@ pub struct LinkRequest {
     pub email: String,
     pub return_path: ReturnPath,
     pub source: String,
+    pub client_id: Option<String>,
 }
 
 #[derive(Deserialize, Serialize)]

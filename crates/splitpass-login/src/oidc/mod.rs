@@ -91,6 +91,10 @@ impl Provider {
         self.settings.store(Arc::new(settings));
     }
 
+    pub fn has_client(&self, client_id: &str) -> bool {
+        self.settings.load().clients.find(client_id).is_some()
+    }
+
     /// Returns where a user enters the client `client_id`, if it has a web address.
     pub fn find_application(&self, client_id: &str) -> Option<Application> {
         let settings = self.settings.load();

@@ -21,7 +21,7 @@ use super::rules::error::Result;
 use super::rules::permissions::TokenScope;
 use super::rules::tokens::{AuthorizationCode, Grant, ID_TOKEN_TYPE, Scopes};
 use super::{grants, refresh_tokens};
-use crate::accounts::{Account, EventType};
+use crate::accounts::{Account, EventOrigin, EventType};
 use crate::http::Browser;
 use crate::service::Service;
 use crate::time::get_time_ms;
@@ -107,7 +107,9 @@ impl ClientRequest<'_> {
         } else {
             if grants::revoke_grant(service, &grant_id).await? {
                 let (store, kind) = (&service.accounts.store, EventType::RefreshTokenReused);
-                store.record_event(Some(&session.account_id), kind, sender.source).await;
+                let origin =
+                    EventOrigin { client_id: Some(client_id.clone()), ..sender.source.into() };
+                store.record_event(Some(&session.account_id), kind, origin).await;
             }
             return Err(InvalidGrant.describe("the refresh token has been replaced"));
         };

@@ -119,7 +119,7 @@ function PasswordForm({ account: { email, username } }: Props) {
         }
       }
     }
-    checkNewPassword(newPassword, email, oldPassword);
+    await checkNewPassword(newPassword, email, oldPassword);
     const options = await post("account/change-ticket", { username });
     const client = await loadClient();
     await client.changePassword(username, oldPassword, newPassword, options).catch((error) => {

@@ -11,6 +11,7 @@ import {
   explainWrongCredentials,
   hasCode,
   post,
+  setReturnPath,
 } from "../api.js";
 import { AddressField, CodeField, Form, PasswordField, View } from "../components.js";
 import {
@@ -41,7 +42,10 @@ export function LinkPage() {
     // Another link in the same tab changes only the fragment.
     addEventListener("hashchange", () => location.reload());
     post("link/inspect", { link }).then(
-      (details) => setState({ details }),
+      (details) => {
+        setReturnPath(details.returnPath);
+        setState({ details });
+      },
       async (error) =>
         setState({ error: await describeError(error), isInvalid: isUnusable(error) }),
     );
@@ -116,9 +120,9 @@ function PasswordView({
 }: Details & { link: string }) {
   const [hasCodeField, setHasCodeField] = useState(needsRecoveryCode);
   const { notice, recordFailure } = useNewCodeNotice();
-  function submit(getValue: (name: string) => string) {
+  async function submit(getValue: (name: string) => string) {
     const password = getValue("new-password");
-    checkNewPassword(password, email);
+    await checkNewPassword(password, email);
     let createdCode: NewCode | undefined;
     return finishLink(
       link,

@@ -44,6 +44,7 @@ export function LoginPage({
       const props = { email, returnPath };
       if (hasCode(error, "throttled")) return <ThrottledView password={password} {...props} />;
       if (hasCode(error, "link_required")) return <ConfirmationView {...props} />;
+      if (hasCode(error, "new_password_required")) return <NewPasswordView {...props} />;
       throw error;
     }
   }
@@ -134,10 +135,12 @@ export function RecoverPage({ returnPath }: Props) {
       </>
     );
     if (result.refusal !== "suspended") {
+      const LinkView =
+        result.refusal === "new_password_required" ? NewPasswordView : ConfirmationView;
       return (
-        <ConfirmationView email={email} returnPath={returnPath}>
+        <LinkView email={email} returnPath={returnPath}>
           {state}
-        </ConfirmationView>
+        </LinkView>
       );
     }
     return (
@@ -204,10 +207,27 @@ export function ConfirmationView(props: Props & { email: string; children?: Comp
   );
 }
 
+function NewPasswordView(props: Props & { email: string; children?: ComponentChildren }) {
+  const { email, returnPath, children } = props;
+  return (
+    <View title="You need a new password">
+      {children}
+      <p>
+        Others may know your password. To protect your account, choose a new one with a link that we
+        send to <b>{email}</b>.
+      </p>
+      <Form
+        button="Send the link"
+        onSubmit={() => requestLink("forgot-password", email, returnPath)}
+      />
+    </View>
+  );
+}
+
 function continueLogin(result: LoginResult | Migration, email: string, returnPath: string) {
   if (!("ticket" in result)) return completeLogin(result, returnPath);
   const submit = async (password: string) => {
-    checkNewPassword(password, email);
+    await checkNewPassword(password, email);
     return completeLogin(await migrate(result, password), returnPath);
   };
   return (

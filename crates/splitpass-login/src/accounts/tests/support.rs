@@ -113,7 +113,7 @@ impl Fixture {
 
 pub fn create_browser() -> Browser {
     let (source, browser_secret) = (Ipv4Addr::LOCALHOST.into(), Some(create_secret()));
-    Browser { source, browser_secret, session_cookie: None }
+    Browser { source, browser_secret, session_cookie: None, client_id: None }
 }
 
 /// Calls the page's API, and stores the session's cookie in `browser`.

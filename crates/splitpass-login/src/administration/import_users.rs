@@ -1,22 +1,22 @@
-//! The command `import-users`. An id that exists or was deleted is left alone, so it can be repeated.
+//! The operation `import-users`. An id that exists or was deleted is left alone, so it can be repeated.
 
 use std::collections::{HashMap, HashSet};
-use std::fs::File;
 use std::io::IsTerminal as _;
-use std::path::Path;
-use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::Context as _;
 use itertools::Itertools as _;
+use serde::{Deserialize, Deserializer};
+use serde_json::json;
 use splitpass_rows::{AccessRules, User, UserReader, UserRow};
 
+use super::files::{InputFile, Rejections};
+use super::search::BATCH_SIZE;
+use super::{Context, Output, Result};
 use crate::accounts::{AccountStore, normalize_address, raise_decoy_fraction};
 use crate::database::{BatchQuery, Row, params};
 use crate::factors::{Factor, convert_factors, insert_imported_factors};
 use crate::time::get_time_ms;
 
-const BATCH_SIZE: usize = 2000;
 /// OpenID Connect allows at most 255 ASCII characters in `sub`.
 const MAX_ID_LENGTH: usize = 255;
 
@@ -38,12 +38,23 @@ const INSERTION: BatchQuery = BatchQuery {
         VALUES ($1, $2, $3, $4, $5, 1) ON CONFLICT DO NOTHING RETURNING 1",
 };
 
+#[derive(clap::Args, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Import {
+    #[serde(skip)]
+    pub file: InputFile,
+    /// Treat these comma-separated columns as absent
+    #[arg(long, value_name = "NAMES")]
+    #[serde(default, deserialize_with = "deserialize_names")]
+    pub ignore_columns: Vec<String>,
+}
+
 struct Importer<'a> {
+    context: &'a Context<'a>,
     store: &'a AccountStore,
-    path: &'a Path,
     added_count: u64,
     existing_count: u64,
-    rejected_count: u64,
+    rejections: Rejections,
     /// `splitpass import` may have taken the hash of such an id's first row.
     rejected_ids: HashSet<String>,
 }
@@ -65,36 +76,43 @@ enum Outcome {
     Conflict,
 }
 
-pub async fn import_users(
-    store: &AccountStore,
-    path: &Path,
-    ignored_columns: Vec<String>,
-) -> anyhow::Result<ExitCode> {
-    let describe = || format!("cannot read {}", path.display());
-    let unix_time = Duration::from_millis(get_time_ms() as u64);
-    let rules = AccessRules { ignored_columns, unix_time, imports_factors: true };
-    let mut reader =
-        File::open(path).and_then(|file| UserReader::new(file, rules)).with_context(describe)?;
+pub(super) async fn import_users(
+    context: &Context<'_>,
+    Import { file, ignore_columns }: Import,
+) -> Result<Output> {
+    let ignored_columns = ignore_columns.iter().flat_map(|names| names.split(','));
+    let rules = AccessRules {
+        ignored_columns: ignored_columns.map(str::to_owned).collect(),
+        unix_time: Duration::from_millis(get_time_ms() as u64),
+        imports_factors: true,
+    };
+    let mut reader = file.open(|input| UserReader::new(input, rules))?;
     let mut importer = Importer {
-        store,
-        path,
+        context,
+        store: context.store,
         added_count: 0,
         existing_count: 0,
-        rejected_count: 0,
+        rejections: Rejections::new(&file),
         rejected_ids: HashSet::new(),
     };
     loop {
         let rows = std::iter::from_fn(|| reader.read_row().transpose()).take(BATCH_SIZE);
-        let rows = rows.collect::<Result<Vec<_>, _>>().with_context(describe)?;
+        let rows: Vec<_> = rows.try_collect().map_err(|error| file.describe_error(&error))?;
         let Some(last_line) = rows.last().map(|row| row.lines[1]) else { break };
         importer.add_rows(rows).await?;
-        if std::io::stderr().is_terminal() {
+        if matches!(file, InputFile::Path(_)) && std::io::stderr().is_terminal() {
             eprint!("line {last_line}\r");
         }
     }
-    let Importer { added_count, existing_count, rejected_count, .. } = importer;
-    println!("{added_count} added, {existing_count} already present, {rejected_count} rejected");
-    Ok(if rejected_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    let Importer { added_count, existing_count, rejections, .. } = importer;
+    let json = json!({ "added_count": added_count, "existing_count": existing_count });
+    let text = format!("{added_count} added, {existing_count} already present");
+    Ok(rejections.add_to_output(Output::new(json, text)))
+}
+
+/// A query has one value for all names.
+fn deserialize_names<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Vec<String>, D::Error> {
+    String::deserialize(deserializer).map(|names| vec![names])
 }
 
 impl Importer<'_> {
@@ -207,18 +225,13 @@ impl Importer<'_> {
             raise_decoy_fraction(&transaction).await?;
         }
         transaction.commit().await?;
-        // A running service polls for SQLite's write lock, and would rarely find it free.
-        if !self.store.database.is_postgresql() {
-            tokio::time::sleep(start_time.elapsed() / 2).await;
-        }
+        self.context.yield_write_lock(start_time).await;
         Ok(outcomes)
     }
 
-    fn reject_row(&mut self, [first, last]: [u64; 2], id: String, reason: &str) {
+    fn reject_row(&mut self, lines: [u64; 2], id: String, reason: &str) {
         self.rejected_ids.insert(id);
-        self.rejected_count += 1;
-        let lines = if first == last { first.to_string() } else { format!("{first}-{last}") };
-        eprintln!("{}:{lines}: {reason}", self.path.display());
+        self.rejections.add_row(lines, reason);
     }
 }
 

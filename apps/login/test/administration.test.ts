@@ -1,0 +1,296 @@
+// The administrative API, against its OpenAPI description and the commands.
+
+import assert from "node:assert/strict";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, before, describe, it } from "node:test";
+
+import { sql } from "kysely";
+import * as oidc from "openid-client";
+
+import {
+  ADMINISTRATION_CONFIG,
+  AdministrationClient,
+  description,
+  DESCRIPTION_PATH,
+  getToken,
+  ROLES,
+} from "./support/administration.js";
+import { createAddress, DATABASES, Deployment, waitUntil } from "./support/deployment.js";
+import { createProtectedUser } from "./support/factors.js";
+import { RelyingParty } from "./support/openid-client.js";
+import { UserAgent } from "./support/user-agent.js";
+
+type Entry = Record<"id" | "actor" | "source" | "operation" | "target" | "result", string | null>;
+type History = Record<"logins" | "changes" | "sessions", Record<string, unknown>[]>;
+
+const NAMES = Object.keys(description.paths).map((path) => path.replace("/v1/", ""));
+
+for (const database of DATABASES) {
+  describe(database, () => {
+    const deployment = new Deployment();
+    const api = new AdministrationClient(deployment);
+    before(async () => {
+      await deployment.start({ database, hasBrowser: false });
+      await assert.rejects(fetch(`${api.origin}/openapi.yaml`), "the API is off by default");
+      await deployment.restartInstances({ administration: ADMINISTRATION_CONFIG });
+    });
+    after(() => deployment.stop());
+
+    async function listEntries(count: number) {
+      const { entries } = await api.call<{ entries: Entry[] }>("list-audit-entries");
+      const formatEntry = (it: Entry) => [it.actor, it.source, it.operation, it.target, it.result];
+      return entries
+        .slice(1, count + 1)
+        .reverse()
+        .map(formatEntry);
+    }
+
+    it("serves its description, which has each command that needs a database", async () => {
+      const response = await fetch(`${api.origin}/openapi.yaml`);
+      assert.equal(await response.text(), readFileSync(DESCRIPTION_PATH, "utf8"));
+      const { stdout } = await deployment.runCommand("--help");
+      const commands = stdout.match(/(?<=^ {2})[a-z][a-z-]+/gm) ?? [];
+      const expected = commands.filter((name) => !/^(create-|serve$|help$)/.test(name));
+      assert.deepEqual(NAMES.toSorted(), expected.toSorted());
+    });
+
+    it("needs a token of the role that the description names", async () => {
+      for (const name of NAMES) {
+        for (const token of ["", "wrong", ADMINISTRATION_CONFIG.tokens[2]?.sha256]) {
+          assert.equal((await api.call(name, "", token)).code, "unauthorized");
+        }
+        const index = ROLES.indexOf(description.paths[`/v1/${name}`]?.post["x-role"] ?? "reader");
+        for (const role of ROLES) {
+          const { code } = await api.call(name, "[", getToken(role));
+          assert.equal(code, ROLES.indexOf(role) < index ? "forbidden" : "invalid_request", name);
+        }
+      }
+      const headers = { authorization: `Bearer ${getToken("administrator")}` };
+      const response = await fetch(`${deployment.origin}/v1/list-clients`, {
+        method: "POST",
+        headers,
+      });
+      assert.equal(response.status, 404);
+    });
+
+    it("accepts a token of create-token after a reload, until the next one removes it", async () => {
+      const { stdout } = await deployment.runCommand("create-token", "--json");
+      const { token, sha256 } = JSON.parse(stdout) as Record<"token" | "sha256", string>;
+      const tokens = [...ADMINISTRATION_CONFIG.tokens, { name: "new", role: "reader", sha256 }];
+      const isAccepted = async () => !(await api.call("list-clients", undefined, token)).code;
+      deployment.reloadInstances({ administration: { tokens } });
+      await waitUntil("the token is accepted", isAccepted);
+      deployment.reloadInstances({ administration: ADMINISTRATION_CONFIG });
+      await waitUntil("the token is refused", async () => !(await isAccepted()));
+    });
+
+    it("refuses to send tokens over a network without TLS", async () => {
+      const administration = { ...ADMINISTRATION_CONFIG, host: "0.0.0.0", port: 1 };
+      const path = deployment.writeConfig({ administration });
+      await assert.rejects(
+        deployment.runCommand("list-clients", `--config=${path}`),
+        /allowsPlainHttp/,
+      );
+    });
+
+    it("finds an account by each identifier, as the command does", async () => {
+      const { email } = await deployment.createUser();
+      const { stdout } = await deployment.runCommand("show-account", email, "--json");
+      const expected = JSON.parse(stdout) as Record<string, string>;
+      for (const [by, account = ""] of Object.entries({
+        email: email.toUpperCase(),
+        sub: expected.subject,
+        pseudonym: expected.pseudonym,
+        audit_account_id: expected.audit_account_id,
+      })) {
+        assert.deepEqual(await api.call("show-account", { account, by }), expected);
+        const output = await deployment.runCommand("show-account", account, `--by=${by}`, "--json");
+        assert.equal(output.stdout, stdout);
+        const other = account.replace(/^./, account.startsWith("0") ? "1" : "0");
+        assert.equal((await api.call("show-account", { account: other, by })).code, "not_found");
+      }
+      assert.match(
+        (await api.call("show-account", { email })).message ?? "",
+        /unknown field `email`/,
+      );
+    });
+
+    it("changes an account, and audits each call and command without its address", async () => {
+      const [user, other] = [await deployment.createUser(), await deployment.createUser()];
+      const [query, email] = [{ account: user.subject, by: "sub" }, createAddress()];
+      const { pseudonym } = await api.call("show-account", query);
+      const tokens = await (await deployment.logIn(user)).obtainTokens();
+      const callAsSupport = (name: string, changes = {}) =>
+        api.call(name, { ...query, ...changes }, getToken("support"));
+      assert.equal((await callAsSupport("end-sessions")).result, "sessions_ended");
+      await deployment.notices.waitForNotice(tokens);
+      await callAsSupport("suspend-account");
+      assert.equal((await callAsSupport("show-account")).state, "suspended");
+      await deployment.runCommand("resume-account", user.email);
+      assert.equal((await callAsSupport("set-address", { email: other.email })).code, "conflict");
+      assert.equal((await callAsSupport("set-address", { email })).email, email);
+      await callAsSupport("erase-account");
+      await callAsSupport("resume-account", { account: "nobody" });
+      const entries = await listEntries(8);
+      assert.deepEqual(entries[3]?.slice(1), ["command", "resume-account", pseudonym, "ok"]);
+      assert.deepEqual(
+        entries.toSpliced(3, 1),
+        [
+          ["end-sessions", pseudonym, "ok"],
+          ["suspend-account", pseudonym, "ok"],
+          ["show-account", pseudonym, "ok"],
+          ["set-address", pseudonym, "conflict"],
+          ["set-address", pseudonym, "ok"],
+          ["erase-account", null, "forbidden"],
+          ["resume-account", null, "not_found"],
+        ].map((entry) => ["support-1", "127.0.0.1", ...entry]),
+      );
+      await callAsSupport("resume-account");
+      await deployment.logIn({ ...user, email });
+      await waitUntil("the log has the call", () =>
+        deployment
+          .readLog()
+          .some((line) => line.operation === "set-address" && line.target === pseudonym),
+      );
+    });
+
+    it("changes nothing that it cannot audit", async () => {
+      const { email } = await deployment.createUser();
+      await sql`ALTER TABLE audit_entries RENAME TO hidden`.execute(deployment.database);
+      const { code } = await api.call("suspend-account", { account: email });
+      await sql`ALTER TABLE hidden RENAME TO audit_entries`.execute(deployment.database);
+      assert.equal(code, "internal_error");
+      assert.equal((await api.call("show-account", { account: email })).state, "active");
+    });
+
+    it("exports every event, and erases every row that names the account", async () => {
+      const user = await deployment.createUser();
+      const [query, agent] = [{ account: user.email }, await deployment.logIn(user)];
+      const tokens = await agent.obtainTokens();
+      const rows = Array.from({ length: 30 }, (_, index) => ({
+        account_id: user.subject,
+        time: Date.now() - index,
+        type: "login",
+        source: "192.0.2.1",
+      }));
+      await deployment.database.insertInto("events").values(rows).execute();
+      await sql`INSERT INTO messages VALUES ('unsent', ${JSON.stringify({ to: user.email })}, 0, 9e15)`.execute(
+        deployment.database,
+      );
+      assert.equal((await api.call<History>("show-account", query)).logins.length, 20);
+      const exported = await api.call<History>("export-account", query);
+      assert.equal(exported.logins.length, 32);
+      assert.deepEqual(exported.sessions[0]?.applications, ["example"]);
+
+      assert.equal((await api.call("erase-account", query)).result, "deleted");
+      assert.equal((await agent.refresh(tokens)).error, "invalid_grant");
+      await deployment.notices.waitForNotice(tokens);
+      const pattern = new RegExp(
+        `${user.email}|${user.subject}|"username":"${String(exported.username)}"`,
+      );
+      await waitUntil("no row names the account", async () => {
+        const tables = await deployment.database.introspection.getTables();
+        const readTable = ({ name }: { name: string }) =>
+          sql`SELECT * FROM ${sql.id(name)}`.execute(deployment.database);
+        return !pattern.test(JSON.stringify(await Promise.all(tables.map(readTable))));
+      });
+      await assert.rejects(deployment.prove(exported.username as string, user.password));
+      const { existing_count } = await api.call(
+        "import-users",
+        `id,email\n${user.subject},${user.email}`,
+      );
+      assert.equal(existing_count, 1);
+    });
+
+    it("imports users, and requires new passwords", async () => {
+      const csv = "\ufeffid;email;plan\r\n1;one@example.com;a\r\n2;nobody;b\r\n";
+      assert.match((await api.call("import-users", csv)).message ?? "", /plan/);
+      assert.deepEqual(await api.call("import-users?ignore_columns=plan,other", csv), {
+        added_count: 1,
+        existing_count: 0,
+        rejected_count: 1,
+        rejections: [{ line: 3, reason: "the column email holds no address" }],
+      });
+      const byList = await api.call("require-new-passwords-by-list?dry_run=true", csv);
+      assert.deepEqual([byList.column, byList.flagged_count], ["email", 1]);
+      const selection = { changed_before: "2020-01-01" };
+      const misplaced = await api.call("require-new-passwords-by-date?dry_run=true", selection);
+      assert.equal(misplaced.code, "invalid_request");
+      assert.equal((await api.call("require-new-passwords-by-date", selection)).flagged_count, 1);
+      const { email } = await deployment.createUser();
+      await api.call("require-new-password", { account: email });
+      assert.equal(
+        (await api.call("show-account", { account: email })).new_password_required,
+        true,
+      );
+    });
+
+    it("adds, replaces and removes a client at every instance, without a restart", async () => {
+      const metadata = {
+        client_id: "shop",
+        redirect_uris: [`${deployment.applicationUrl}/callback`],
+      };
+      const agent = await deployment.logIn(await deployment.createUser());
+      const waitForClient = (isKnown: boolean) =>
+        waitUntil("all instances agree", async () => {
+          // The instances take turns.
+          const authorize = () => new UserAgent(deployment).authorize({ client_id: "shop" });
+          const ports = deployment.routes.instancePorts;
+          const pages = await Promise.all(ports.map(() => agent.authorize({ client_id: "shop" })));
+          pages.push(await authorize());
+          return pages.every(({ page }) => (page?.name !== "message") === isKnown);
+        });
+      const { client_secret } = await api.call<{ client_secret: string }>("set-client", metadata);
+      const logIn = async () => {
+        const secret = oidc.ClientSecretBasic(client_secret);
+        const application = await RelyingParty.discover(deployment, "shop", secret);
+        return application.obtainTokens(agent);
+      };
+      await waitForClient(true);
+      assert.equal((await logIn()).claims()?.aud, "shop");
+
+      const renamed = { ...metadata, client_name: "Shop" };
+      writeFileSync(
+        join(deployment.directory, "shop.json"),
+        `\ufeff${JSON.stringify(renamed)}\r\n`,
+      );
+      assert.match((await deployment.runCommand("set-client", "shop.json")).stdout, /replaced/);
+      await deployment.restartInstances();
+      const tokens = await logIn();
+      const { clients } = await api.call<{ clients: object[] }>("list-clients");
+      assert.deepEqual(clients.at(-1), { source: "database", metadata: renamed });
+      const { rows } = await sql`SELECT * FROM clients`.execute(deployment.database);
+      assert.doesNotMatch(
+        JSON.stringify([clients, rows]),
+        new RegExp(`client_secret"|${client_secret}`),
+      );
+
+      const invalid = await api.call("set-client", { ...metadata, redirect_uris: ["/callback"] });
+      assert.match(invalid.message ?? "", /redirect_uris\[0\]/);
+      assert.equal(
+        (await api.call("set-client", { ...metadata, client_id: "example" })).code,
+        "conflict",
+      );
+      assert.equal((await api.call("set-client", " ".repeat(1 << 17))).code, "too_large");
+      assert.equal((await api.call("remove-client", { client_id: "shop" })).result, "removed");
+      await waitForClient(false);
+      assert.equal((await agent.fetchUserinfo(tokens)).status, 401);
+    });
+
+    it("removes an account's second factors", async () => {
+      const user = await createProtectedUser(deployment);
+      const query = { account: user.email };
+      const { factors } = await api.call<{ factors: { kind: string }[] }>("export-account", query);
+      assert.ok(factors.some(({ kind }) => kind === "totp"));
+      assert.equal((await api.call("remove-factors", query)).result, "factors_reset");
+      assert.equal((await api.call("remove-factors", query)).code, "conflict");
+      assert.deepEqual((await api.call("show-account", query)).factors, []);
+      await deployment.logIn(user);
+    });
+
+    it("has had a successful call of every operation", () => {
+      assert.deepEqual([...api.calledPaths].sort(), Object.keys(description.paths).sort());
+    });
+  });
+}

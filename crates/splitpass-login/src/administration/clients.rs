@@ -1,0 +1,185 @@
+//! The table `clients`, whose rows every instance adds to the clients of `login.json`.
+
+use std::collections::BTreeMap;
+use std::io::Read as _;
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use serde_json::{Value, json};
+use tokio::sync::Mutex;
+
+use super::files::InputFile;
+use super::{Context, Error, Output, Result};
+use crate::accounts::AccountStore;
+use crate::config::{Config, parse_json};
+use crate::database::{Database, PERMANENT_LIFETIME_MS, Store, Transaction, params};
+use crate::log::log_error;
+use crate::oidc::Settings;
+use crate::secrets::{Secrets, create_secret};
+use crate::service::Service;
+
+/// Each instance holds them all in memory.
+const MAX_CLIENT_COUNT: usize = 2000;
+const MAX_METADATA_BYTES: usize = 64 << 10;
+const MAX_ID_LENGTH: usize = 255;
+
+/// `login.json` and `secrets.json`, as last read.
+pub struct Files {
+    pub config: Config,
+    pub secrets: Secrets,
+}
+
+/// Keeps an instance's [`Settings`] equal to its files and the table.
+pub struct ClientRegistry {
+    files: ArcSwap<Files>,
+    /// That of the table in the current settings. It is locked while they are replaced.
+    revision: Mutex<Option<String>>,
+}
+
+impl ClientRegistry {
+    pub fn new(files: Files) -> Self {
+        Self { files: ArcSwap::from_pointee(files), revision: Mutex::default() }
+    }
+
+    pub(super) fn get_files(&self) -> Arc<Files> {
+        self.files.load_full()
+    }
+
+    /// Adopts the table if it has changed, and `new_files`. After an error it has adopted nothing.
+    pub async fn refresh(&self, service: &Service, new_files: Option<Files>) -> anyhow::Result<()> {
+        let mut revision = self.revision.lock().await;
+        let stored_revision = Store::new(&service.database, "clients").get("revision").await?;
+        if new_files.is_none() && stored_revision == *revision {
+            return Ok(());
+        }
+        let files = new_files.map_or_else(|| self.get_files(), Arc::new);
+        let mut clients = load_clients(&service.database, &service.accounts.store).await?;
+        clients.retain(|id, _| !is_configured(&files.config, id));
+        // A removed signing key or API can invalidate a stored client, which must not stop the others.
+        let settings = build_settings(&files, clients.values()).or_else(|_| {
+            let is_valid = |client: &&Value| {
+                let result = build_settings(&files, [*client]);
+                result.inspect_err(|error| log_error("a stored client is ignored", error)).is_ok()
+            };
+            build_settings(&files, clients.values().filter(is_valid))
+        })?;
+        service.oidc.replace_settings(settings);
+        self.files.store(files);
+        *revision = stored_revision;
+        Ok(())
+    }
+}
+
+pub(super) async fn list_clients(context: &Context<'_>) -> Result<Output> {
+    let stored_clients = load_clients(&context.store.database, context.store).await?;
+    let configured = context.files.config.clients.iter().map(|client| (client.clone(), "file"));
+    let clients = configured.chain(stored_clients.into_values().map(|client| (client, "database")));
+    let describe_client = |(mut metadata, source): (Value, &str)| {
+        metadata.as_object_mut().map(|members| members.remove("client_secret"));
+        json!({ "source": source, "metadata": metadata })
+    };
+    Ok(Output::from_json(json!({ "clients": clients.map(describe_client).collect::<Vec<_>>() })))
+}
+
+/// A client that needs a secret and names none keeps its current one, or else gets a new one.
+pub(super) async fn set_client(context: &Context<'_>, mut metadata: Value) -> Result<Output> {
+    let id = &get_id(&metadata)?.to_owned();
+    let transaction = begin_change(context, id).await?;
+    let clients = load_clients(&transaction, context.store).await?;
+    let previous = clients.get(id);
+    if previous.is_none() && clients.len() >= MAX_CLIENT_COUNT {
+        return Err(Error::Conflict(format!(
+            "the database already has {MAX_CLIENT_COUNT} clients"
+        )));
+    }
+    let result = if previous.is_some() { "replaced" } else { "added" };
+    let mut json = json!({ "result": result, "client_id": id });
+    let method = metadata["token_endpoint_auth_method"].as_str();
+    if method.is_none_or(|it| it.starts_with("client_secret"))
+        && metadata["client_secret"].is_null()
+    {
+        metadata["client_secret"] = previous.map_or(Value::Null, |it| it["client_secret"].clone());
+        if metadata["client_secret"].is_null() {
+            metadata["client_secret"] = create_secret().into();
+            json["client_secret"] = metadata["client_secret"].clone();
+        }
+    }
+    build_settings(context.files, [&metadata]).map_err(Error::from_input)?;
+    let sql = "INSERT INTO clients (id, sealed_metadata) VALUES ($1, $2)
+        ON CONFLICT (id) DO UPDATE SET sealed_metadata = excluded.sealed_metadata";
+    let sealed = context.store.permanent_keys.seal(&build_purpose(id), &metadata.to_string());
+    transaction.execute(sql, params![id, sealed]).await?;
+    transaction.commit().await?;
+    Ok(Output::from_json(json))
+}
+
+pub(super) async fn remove_client(context: &Context<'_>, id: &str) -> Result<Output> {
+    let transaction = begin_change(context, id).await?;
+    if transaction.execute("DELETE FROM clients WHERE id = $1", params![id]).await? == 0 {
+        return Err(Error::NotFound(format!("no client has the client_id {id}")));
+    }
+    transaction.commit().await?;
+    Ok(Output::new(json!({ "result": "removed", "client_id": id }), "Removed the client."))
+}
+
+pub(super) fn read_metadata(file: &InputFile) -> Result<Value> {
+    let text = file.open(|it| std::io::read_to_string(it.take(MAX_METADATA_BYTES as u64 + 1)))?;
+    if text.len() > MAX_METADATA_BYTES {
+        return Err(Error::TooLarge(MAX_METADATA_BYTES));
+    }
+    parse_json(text.trim_start_matches('\u{feff}')).map_err(Error::from_input)
+}
+
+pub(super) fn get_id(metadata: &Value) -> Result<&str> {
+    check_id(metadata["client_id"].as_str().unwrap_or_default())
+}
+
+pub(super) fn check_id(id: &str) -> Result<&str> {
+    if (1..=MAX_ID_LENGTH).contains(&id.len()) && id.bytes().all(|it| matches!(it, b' '..=b'~')) {
+        return Ok(id);
+    }
+    Err(Error::InvalidRequest(format!("client_id: expected 1 to {MAX_ID_LENGTH} ASCII characters")))
+}
+
+/// The new revision excludes other changes until the transaction ends.
+async fn begin_change(context: &Context<'_>, id: &str) -> Result<Transaction> {
+    if is_configured(&context.files.config, id) {
+        return Err(Error::Conflict(format!("login.json has the client {id}, so change it there")));
+    }
+    let transaction = context.store.database.begin().await?;
+    let items = Store::new(&transaction, "clients");
+    items.set("revision", &create_secret(), PERMANENT_LIFETIME_MS, None).await?;
+    Ok(transaction)
+}
+
+async fn load_clients(
+    database: &Database,
+    store: &AccountStore,
+) -> anyhow::Result<BTreeMap<String, Value>> {
+    let (keys, mut clients) = (&store.permanent_keys, BTreeMap::new());
+    for row in database.query("SELECT id, sealed_metadata FROM clients", params![]).await? {
+        let id: String = row.get(0)?;
+        match keys.unseal::<String>(&build_purpose(&id), &row.get::<String>(1)?) {
+            Some(text) => _ = clients.insert(id, parse_json(&text)?),
+            None => tracing::error!(client = id, "lookupKey does not open a stored client"),
+        }
+    }
+    Ok(clients)
+}
+
+fn build_settings<'a>(
+    Files { config, secrets }: &Files,
+    stored_clients: impl IntoIterator<Item = &'a Value>,
+) -> anyhow::Result<Settings> {
+    let mut config = config.clone();
+    config.clients.extend(stored_clients.into_iter().cloned());
+    Settings::new(&config, secrets)
+}
+
+fn is_configured(config: &Config, id: &str) -> bool {
+    config.clients.iter().any(|client| client["client_id"] == id)
+}
+
+fn build_purpose(id: &str) -> String {
+    format!("client {id}")
+}

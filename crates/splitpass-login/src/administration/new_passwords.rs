@@ -1,0 +1,251 @@
+//! Requires new passwords of many accounts. `journal/login-breach.md` has the measurements.
+//!
+//! Each batch commits by itself, and skips the accounts that are flagged. So a run can be repeated.
+
+use std::collections::HashMap;
+use std::str::FromStr;
+use std::time::Instant;
+
+use const_format::concatcp;
+use itertools::Itertools as _;
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
+use serde::Deserialize;
+use serde_json::json;
+use splitpass_rows::{ListEntry, ListReader};
+
+use super::files::{InputFile, MAX_LISTED_ROW_COUNT, Rejections};
+use super::search::{AccountScanner, BATCH_SIZE, IdentifierKind, find_ids};
+use super::{Context, EVENT_SOURCE, Output, Result};
+use crate::accounts::{EventType, normalize_address};
+use crate::database::{DatabaseError, Transaction, params};
+use crate::time::get_time_ms;
+
+/// In the order of preference. An `id` beside an `email` may be another system's.
+const COLUMNS: [(&str, IdentifierKind); 7] = [
+    ("sub", IdentifierKind::Sub),
+    ("audit_account_id", IdentifierKind::AuditAccountId),
+    ("pseudonym", IdentifierKind::Pseudonym),
+    ("email", IdentifierKind::Email),
+    ("email_address", IdentifierKind::Email),
+    ("subject", IdentifierKind::Sub),
+    ("id", IdentifierKind::Sub),
+];
+/// Holds for those of the accounts `$1` that have an unflagged password from before `$2`.
+const CONDITION: &str = "id = ANY($1) AND password_time < $2 AND is_new_password_required = 0
+    AND email IS NOT NULL AND (subject IS NOT NULL OR has_legacy_account = 1)";
+/// How far a caller's clock may be ahead.
+const MAX_CLOCK_SKEW_MS: i64 = 60_000;
+/// A batch locks many accounts, so it can lose a deadlock with a change of an address.
+const MAX_ATTEMPT_COUNT: usize = 3;
+
+#[derive(clap::Args, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListSelection {
+    /// One address on each line, or CSV with the column sub, audit_account_id, pseudonym or email
+    #[serde(skip)]
+    pub file: InputFile,
+    /// Spare the accounts whose password was set at this time or later
+    #[arg(long, value_name = "TIME")]
+    changed_before: Option<PastTime>,
+    /// Only count the accounts
+    #[arg(long)]
+    #[serde(default)]
+    dry_run: bool,
+}
+
+#[derive(clap::Args, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DateSelection {
+    /// Such as 2030-12-31T18:00:00+01:00, or 2030-12-31 for the start of that day in UTC
+    #[arg(value_name = "TIME")]
+    pub changed_before: PastTime,
+    /// Only count the accounts
+    #[arg(long)]
+    #[serde(default)]
+    dry_run: bool,
+}
+
+/// A later time would also select the passwords that users choose in response.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(try_from = "String")]
+pub struct PastTime(Timestamp);
+
+struct List {
+    column: &'static str,
+    kind: IdentifierKind,
+    /// Each identifier's first line.
+    lines: HashMap<String, u64>,
+    rejections: Rejections,
+}
+
+struct Flagger<'a> {
+    context: &'a Context<'a>,
+    changed_before_ms: i64,
+    is_dry_run: bool,
+    flagged_count: usize,
+    skipped_count: usize,
+}
+
+pub(super) async fn require_by_list(
+    context: &Context<'_>,
+    ListSelection { file, changed_before, dry_run }: ListSelection,
+) -> Result<Output> {
+    let list = tokio::task::spawn_blocking(move || read_list(&file)).await;
+    let List { column, kind, mut lines, rejections } = list.map_err(anyhow::Error::from)??;
+    let mut ids = find_ids(context, kind, &mut lines).await?;
+    ids.sort_unstable();
+    let mut flagger = Flagger::new(context, changed_before, dry_run);
+    for batch in ids.chunks(BATCH_SIZE) {
+        flagger.flag_batch(batch.to_vec()).await?;
+    }
+    let Output { mut json, text, .. } = flagger.build_output();
+    let unknown_lines = lines.values().k_smallest(MAX_LISTED_ROW_COUNT).collect_vec();
+    json["column"] = column.into();
+    json["unknown_count"] = lines.len().into();
+    json["unknown_lines"] = json!(unknown_lines);
+    let text = format!("By {column}: {text}, {} unknown", lines.len());
+    Ok(rejections.add_to_output(Output::new(json, text)))
+}
+
+pub(super) async fn require_by_date(
+    context: &Context<'_>,
+    DateSelection { changed_before, dry_run }: DateSelection,
+) -> Result<Output> {
+    let mut flagger = Flagger::new(context, Some(changed_before), dry_run);
+    let mut scanner = AccountScanner::new(&context.store.database);
+    while let Some(rows) = scanner.read_batch().await? {
+        flagger.flag_batch(rows.iter().map(|row| row.get(0)).try_collect()?).await?;
+    }
+    Ok(flagger.build_output())
+}
+
+/// Returns how many of `ids` it has flagged. Their sessions and grants end with the commit, and the
+/// cleanup then sends their logout notices.
+pub(super) async fn flag_accounts(
+    transaction: &Transaction,
+    ids: Vec<String>,
+    changed_before_ms: i64,
+) -> Result<usize, DatabaseError> {
+    let sql = concatcp!(
+        "UPDATE accounts SET is_new_password_required = 1, session_epoch = session_epoch + 1,
+            logout_time = $3, cleanup_time = $3
+        WHERE ",
+        CONDITION,
+        " RETURNING id"
+    );
+    let rows = transaction.query(sql, params![ids, changed_before_ms, get_time_ms()]).await?;
+    let ids: Vec<String> = rows.iter().map(|row| row.get(0)).try_collect()?;
+    let sql = "INSERT INTO events (account_id, time, type, source)
+        SELECT id, $2, $3, $4 FROM accounts WHERE id = ANY($1)";
+    let kind = EventType::NewPasswordRequired.to_string();
+    transaction.execute(sql, params![ids, get_time_ms(), kind, EVENT_SOURCE]).await?;
+    Ok(rows.len())
+}
+
+/// Reads any bytes as a list.
+#[cfg(feature = "fuzzing")]
+pub fn parse_list(bytes: &[u8]) {
+    read_list(&InputFile::Body(bytes.to_vec().into())).ok();
+}
+
+fn read_list(file: &InputFile) -> Result<List> {
+    let infer_name = |text: &str| normalize_address(text).map(|_| "email");
+    let mut reader = file.open(|it| ListReader::new(it, &COLUMNS.map(|it| it.0), infer_name))?;
+    let column = reader.get_name();
+    let (_, kind) = COLUMNS.into_iter().find(|it| it.0 == column).expect("COLUMNS has each name");
+    let (mut lines, mut rejections) = (HashMap::new(), Rejections::new(file));
+    while let Some(ListEntry { line, value }) =
+        reader.read_entry().map_err(|error| file.describe_error(&error))?
+    {
+        let identifier = value.map_err(|error| error.to_string()).and_then(|text| {
+            kind.normalize(&text).map_err(|expected| format!("`{column}` is not {expected}"))
+        });
+        match identifier {
+            Ok(identifier) => _ = lines.entry(identifier).or_insert(line),
+            Err(reason) => rejections.add_row([line, line], &reason),
+        }
+    }
+    Ok(List { column, kind, lines, rejections })
+}
+
+impl<'a> Flagger<'a> {
+    fn new(context: &'a Context<'a>, changed_before: Option<PastTime>, is_dry_run: bool) -> Self {
+        let changed_before_ms = changed_before.map_or(i64::MAX, |time| time.0.as_millisecond());
+        Self { context, changed_before_ms, is_dry_run, flagged_count: 0, skipped_count: 0 }
+    }
+
+    async fn flag_batch(&mut self, ids: Vec<String>) -> Result<()> {
+        let mut result = self.attempt_batch(ids.clone()).await;
+        for _ in 1..MAX_ATTEMPT_COUNT {
+            if matches!(result, Err(DatabaseError::Rejected { .. })) {
+                result = self.attempt_batch(ids.clone()).await;
+            }
+        }
+        let count = result.map_err(|error| {
+            let count = self.flagged_count;
+            anyhow::Error::from(error).context(format!("repeat it: only {count} accounts are done"))
+        })?;
+        self.flagged_count += count;
+        self.skipped_count += ids.len() - count;
+        Ok(())
+    }
+
+    async fn attempt_batch(&self, ids: Vec<String>) -> Result<usize, DatabaseError> {
+        let database = &self.context.store.database;
+        if self.is_dry_run {
+            let sql = concatcp!("SELECT id FROM accounts WHERE ", CONDITION);
+            return Ok(database.query(sql, params![ids, self.changed_before_ms]).await?.len());
+        }
+        let (transaction, start_time) = (database.begin().await?, Instant::now());
+        let count = flag_accounts(&transaction, ids, self.changed_before_ms).await?;
+        transaction.commit().await?;
+        self.context.yield_write_lock(start_time).await;
+        Ok(count)
+    }
+
+    fn build_output(&self) -> Output {
+        let Self { is_dry_run, flagged_count, skipped_count, .. } = *self;
+        let json = json!({
+            "dry_run": is_dry_run,
+            "flagged_count": flagged_count,
+            "skipped_count": skipped_count,
+        });
+        let verb = if is_dry_run { "would be flagged" } else { "flagged" };
+        Output::new(json, format!("{flagged_count} {verb}, {skipped_count} skipped"))
+    }
+}
+
+impl FromStr for PastTime {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, &'static str> {
+        let parse_date = || {
+            let date = jiff::civil::Date::strptime("%Y-%m-%d", text).ok()?;
+            Some(date.to_zoned(TimeZone::UTC).ok()?.timestamp())
+        };
+        match text.parse().ok().or_else(parse_date).filter(|time| *time > Timestamp::UNIX_EPOCH) {
+            None => {
+                Err("expected a date such as 2030-12-31, or a time such as 2030-12-31T18:00:00Z")
+            }
+            Some(time) if time.as_millisecond() > get_time_ms() + MAX_CLOCK_SKEW_MS => {
+                Err("the time is in the future")
+            }
+            Some(time) => Ok(Self(time)),
+        }
+    }
+}
+
+impl TryFrom<String> for PastTime {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, &'static str> {
+        text.parse()
+    }
+}
+
+impl std::fmt::Display for PastTime {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
