@@ -22,6 +22,8 @@ pub(crate) struct Channels {
     pub shedding_tag: Option<u32>,
     /// The first phase's, whose connections the later ones use.
     pub carriers: Option<Arc<dyn Carriers>>,
+    /// Once a request to the relay was hedged, what later ones add to the range in the URL.
+    pub range_offset: Option<u8>,
     /// Whether each operator's node has refused half of a write.
     pub refuses_halves: [bool; OPERATOR_COUNT],
     /// The longest so far.

@@ -1,6 +1,7 @@
 //! Connects a [`Scheduler`] to an operation's keys and to the platform's carriers and clock.
 
 mod downloads;
+mod relay;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -13,14 +14,14 @@ use splitpass_protocol::encoding::decode;
 use splitpass_protocol::message::{Refusal, Reply};
 use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::transport::{
-    Hint, MAX_DATAGRAM_BYTES, PACKET_PATH, PADDED_DATAGRAM_BYTES, RELAY_PATH,
-    RELAY_RANGE_PLACEHOLDER, RelayResponse, ReplyBody, ReplyPacket, RequestBody, RequestId,
-    RequestPacket, SealedRequest,
+    Hint, MAX_DATAGRAM_BYTES, PACKET_PATH, PADDED_DATAGRAM_BYTES, RelayResponse, ReplyBody,
+    ReplyPacket, RequestBody, RequestId, RequestPacket, SealedRequest,
 };
-use splitpass_protocol::{NodeId, OperatorIndex};
+use splitpass_protocol::{NodeId, OperatorIndex, THRESHOLD};
 
 pub(crate) use self::downloads::DownloadKind;
 use self::downloads::Downloads;
+use self::relay::{post_to_relay, split_relay_url};
 use crate::delivery::{
     Conditions, Delivery, Mode, Output, PerCarrier, RequestKind, Scheduler, Transmit,
 };
@@ -79,8 +80,16 @@ impl Driver {
         let [jitter] = operation.client.shared.platform.generate_bytes();
         let (round_trips, timeout) = (channels.round_trips, operation.client.config.timeout);
         let elapsed_time = now.saturating_add(timeout).saturating_sub(operation.deadline);
-        let conditions =
-            Conditions { round_trips, jitter, timeout, elapsed_time, ..Default::default() };
+        let hedges_relay =
+            !allowed[0][Carrier::Datagram as usize] && split_relay_url(operation).is_some();
+        let conditions = Conditions {
+            round_trips,
+            jitter,
+            timeout,
+            elapsed_time,
+            hedges_relay,
+            ..Default::default()
+        };
         Self {
             operators,
             scheduler: Scheduler::new(now, routes, allowed, conditions),
@@ -257,9 +266,18 @@ impl Driver {
     fn transmit(&mut self, operation: &Operation, now: Duration) -> bool {
         let counts = (self.posts.len(), self.next_datagram.is_some());
         for transmit in self.scheduler.poll_transmits(now) {
-            let (carrier, url, body, packets) = match transmit {
+            let (carrier, response, packets) = match transmit {
                 Transmit::Relay(request) => {
-                    (Carrier::Relay, build_relay_url(operation), request.encode(), request.packets)
+                    // A write's replies may wait for a lease, and a document may be large.
+                    let may_hedge = self.scheduler.conditions.hedges_relay
+                        && usize::from(request.reply_count) >= THRESHOLD
+                        && request.packets.iter().all(|it| {
+                            !self.scheduler.deliveries[it.operator.to_offset()]
+                                .is_large(it.get_id())
+                        });
+                    let response =
+                        post_to_relay(operation, &self.connections, request.encode(), may_hedge);
+                    (Carrier::Relay, response, request.packets)
                 }
                 Transmit::Direct(carrier, packet) => {
                     let entry = operation.get_route(packet.operator).get_operator(packet.operator);
@@ -275,21 +293,21 @@ impl Driver {
                         self.next_datagram.get_or_insert_with(|| self.socket.receive_datagram());
                         continue;
                     }
-                    (carrier, build_url(&node.client_address), packet.encode(0), vec![packet])
+                    let protocol = (operation.priority_token.as_ref()).and_then(|token| {
+                        token.prove_connection(&packet, operation.estimate_time())
+                    });
+                    let (url, body) = (build_url(&node.client_address), packet.encode(0));
+                    (
+                        carrier,
+                        self.connections.post_with_protocol(&url, body, protocol),
+                        vec![packet],
+                    )
                 }
             };
             let requests = packets.iter().map(|it| (it.operator, it.get_id())).collect();
             let has_only_downloads =
                 packets.iter().all(|it| self.get_kind(it) == Some(RequestKind::Download));
-            let protocol = (operation.priority_token.as_ref())
-                .filter(|_| carrier == Carrier::Https)
-                .and_then(|token| token.prove_connection(&packets[0], operation.estimate_time()));
-            self.posts.push(Post {
-                carrier,
-                requests,
-                has_only_downloads,
-                response: self.connections.post_with_protocol(&url, body, protocol),
-            });
+            self.posts.push(Post { carrier, requests, has_only_downloads, response });
         }
         counts != (self.posts.len(), self.next_datagram.is_some())
     }
@@ -470,22 +488,6 @@ fn build_sealed_packet(
 
 fn is_invalid_request(reply: &[u8]) -> bool {
     decode(reply).is_ok_and(|it: Reply| matches!(it.result, Err(Refusal::InvalidRequest(_))))
-}
-
-fn build_relay_url(operation: &Operation) -> String {
-    let Operation { client, cluster, account, .. } = operation;
-    let mut url =
-        client.config.relay.as_deref().unwrap_or_default().trim_end_matches('/').to_owned();
-    let placeholder = RELAY_RANGE_PLACEHOLDER.as_bytes();
-    if let Some(start) = url.as_bytes().windows(placeholder.len()).position(|it| it == placeholder)
-    {
-        let partition = cluster.get_partition(account);
-        let range =
-            usize::from(cluster.select_relay_range(partition, client.shared.get_relay_seed()));
-        let digit = &"0123456789abcdef"[range..=range];
-        url = [&url[..start], digit, &url[start + placeholder.len()..]].concat();
-    }
-    url + RELAY_PATH
 }
 
 fn build_url(address: &str) -> String {

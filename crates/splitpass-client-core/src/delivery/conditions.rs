@@ -42,6 +42,8 @@ pub struct Conditions {
     pub has_shed_datagram: bool,
     /// Whether the relay has delivered a reply in this phase.
     pub has_relay_reply: bool,
+    /// Whether a silent relay causes a hedged request: its URL names a range, and there are no datagrams.
+    pub hedges_relay: bool,
     pub connection_policy: ConnectionPolicy,
     /// Whether a later operation repeats what is lost.
     pub sends_datagrams_once: bool,

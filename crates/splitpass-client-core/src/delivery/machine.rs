@@ -457,6 +457,11 @@ impl Delivery {
         self.find_request(id).map(|index| self.requests[index].kind)
     }
 
+    /// Returns whether the request `id` or its reply exceeds a datagram.
+    pub fn is_large(&self, id: RequestId) -> bool {
+        self.find_request(id).is_some_and(|index| self.requests[index].is_large)
+    }
+
     /// Returns whether requests go to the node by HTTPS from the start.
     pub fn needs_connection(&self) -> bool {
         self.fallback == Https

@@ -4,6 +4,7 @@
 //! goes to the next relay if its own fails its health checks, has too many connections or refuses it. The
 //! client sees every later error, and any silence. `docs/guide/relay.md` has these rules for HAProxy.
 
+use std::collections::HashMap;
 use std::io;
 use std::sync::{Arc, LazyLock, Once};
 use std::time::{Duration, Instant};
@@ -62,7 +63,8 @@ struct Relay {
 struct BalancedCarriers {
     inner: Arc<dyn Carriers>,
     balancer: RelayBalancer,
-    connection: Arc<Mutex<Option<Connection>>>,
+    /// By the range in the URL, because each host name has its own.
+    connections: Arc<Mutex<HashMap<u8, Connection>>>,
 }
 
 /// The index of an operation's relay, and that relay's `connection_token`.
@@ -147,7 +149,7 @@ impl Relay {
 }
 
 impl BalancedCarriers {
-    /// Keeps the operation's relay until that is down or fails a request.
+    /// Keeps the operation's relay for `range` until that is down or fails a request.
     async fn post_to_range(self, range: u8, body: Vec<u8>) -> Result<Vec<u8>, CarrierError> {
         let (balancer, relays, mut refused) = (&self.balancer, &self.balancer.relays, Vec::new());
         balancer.start_checks.call_once(|| {
@@ -155,14 +157,16 @@ impl BalancedCarriers {
                 .for_each(|index| drop(tokio::spawn(balancer.clone().check_relay(index))));
         });
         while refused.len() <= MAX_RETRY_COUNT {
-            let index = self.connection.lock().as_ref().map(|it| it.0);
+            let index = self.connections.lock().get(&range).map(|it| it.0);
             let index = index.filter(|index| relays[*index].get_health() > Health::Down);
             let Some(index) = index.or_else(|| balancer.select_relay(range, &refused)) else {
                 break;
             };
-            *self.connection.lock() = Some((index, Arc::clone(&relays[index].connection_token)));
+            self.connections
+                .lock()
+                .insert(range, (index, Arc::clone(&relays[index].connection_token)));
             let response = relays[index].post(&*self.inner, body.clone()).await;
-            self.connection.lock().take_if(|it| response.is_err() && it.0 == index);
+            self.connections.lock().retain(|_, it| response.is_ok() || it.0 != index);
             if response.as_ref().err() != Some(&REFUSAL) {
                 return response;
             }
@@ -191,7 +195,7 @@ fn find_relay_with_room(loads: &[Option<usize>], first_index: usize) -> usize {
 impl PlatformHooks for RelayBalancer {
     fn wrap_carriers(&self, inner: Box<dyn Carriers>) -> Box<dyn Carriers> {
         let (inner, balancer) = (inner.into(), self.clone());
-        Box::new(BalancedCarriers { inner, balancer, connection: Arc::default() })
+        Box::new(BalancedCarriers { inner, balancer, connections: Arc::default() })
     }
 }
 

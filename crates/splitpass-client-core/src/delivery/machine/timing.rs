@@ -94,6 +94,8 @@ impl Delivery {
                         return Some((self.fallback_time + interval * self.probe_number?, Https));
                     }
                     Https if is_shed => OVERLOAD_CONNECTION_DELAY,
+                    // One connection to a second relay costs less than five to the nodes.
+                    Https if carrier == Relay && conditions.hedges_relay => 2 * HEDGE_DELAY,
                     Https if conditions.round_trips[carrier as usize].is_some() => CONNECTION_DELAY,
                     Https if carrier == Datagram => BLOCKED_UDP_DELAY,
                     _ => Duration::ZERO,
