@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::channel::oneshot;
 use splitpass_crypto::Zeroizing;
 use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::transport::{ClientChannel, RequestId, SealedRequest};
@@ -22,6 +23,8 @@ pub(crate) struct Channels {
     pub shedding_tag: Option<u32>,
     /// The first phase's, whose connections the later ones use.
     pub carriers: Option<Arc<dyn Carriers>>,
+    /// Is cancelled when the last request to the relay ends, if its response is due at once.
+    pub immediate_request: Option<oneshot::Receiver<()>>,
     /// Once a request to the relay was hedged, what later ones add to the range in the URL.
     pub range_offset: Option<u8>,
     /// Whether each operator's node has refused half of a write.

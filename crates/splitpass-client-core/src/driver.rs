@@ -14,14 +14,14 @@ use splitpass_protocol::encoding::decode;
 use splitpass_protocol::message::{Refusal, Reply};
 use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::transport::{
-    Hint, MAX_DATAGRAM_BYTES, PACKET_PATH, PADDED_DATAGRAM_BYTES, RelayResponse, ReplyBody,
-    ReplyPacket, RequestBody, RequestId, RequestPacket, SealedRequest,
+    Hint, MAX_DATAGRAM_BYTES, PACKET_PATH, PADDED_DATAGRAM_BYTES, RelayRequest, RelayResponse,
+    ReplyBody, ReplyPacket, RequestBody, RequestId, RequestPacket, SealedRequest,
 };
 use splitpass_protocol::{NodeId, OperatorIndex, THRESHOLD};
 
 pub(crate) use self::downloads::DownloadKind;
 use self::downloads::Downloads;
-use self::relay::{post_to_relay, split_relay_url};
+use self::relay::{ResponseTime, post_to_relay, split_relay_url};
 use crate::delivery::{
     Conditions, Delivery, Mode, Output, PerCarrier, RequestKind, Scheduler, Transmit,
 };
@@ -268,15 +268,8 @@ impl Driver {
         for transmit in self.scheduler.poll_transmits(now) {
             let (carrier, response, packets) = match transmit {
                 Transmit::Relay(request) => {
-                    // A write's replies may wait for a lease, and a document may be large.
-                    let may_hedge = self.scheduler.conditions.hedges_relay
-                        && usize::from(request.reply_count) >= THRESHOLD
-                        && request.packets.iter().all(|it| {
-                            !self.scheduler.deliveries[it.operator.to_offset()]
-                                .is_large(it.get_id())
-                        });
-                    let response =
-                        post_to_relay(operation, &self.connections, request.encode(), may_hedge);
+                    let (body, time) = (request.encode(), self.predict_response_time(&request));
+                    let response = post_to_relay(operation, &self.connections, body, time);
                     (Carrier::Relay, response, request.packets)
                 }
                 Transmit::Direct(carrier, packet) => {
@@ -310,6 +303,25 @@ impl Driver {
             self.posts.push(Post { carrier, requests, has_only_downloads, response });
         }
         counts != (self.posts.len(), self.next_datagram.is_some())
+    }
+
+    fn predict_response_time(&self, request: &RelayRequest) -> ResponseTime {
+        let is_for_document =
+            |packet| self.get_kind(packet).is_some_and(RequestKind::is_for_document);
+        // A write's replies may wait for a lease.
+        let is_large = |packet: &RequestPacket| {
+            self.scheduler.deliveries[packet.operator.to_offset()].is_large(packet.get_id())
+        };
+        if request.reply_count == 0 || request.packets.iter().all(is_for_document) {
+            ResponseTime::Immediate
+        } else if self.scheduler.conditions.hedges_relay
+            && usize::from(request.reply_count) >= THRESHOLD
+            && !request.packets.iter().any(is_large)
+        {
+            ResponseTime::Round
+        } else {
+            ResponseTime::Unknown
+        }
     }
 
     fn get_kind(&self, packet: &RequestPacket) -> Option<RequestKind> {

@@ -118,6 +118,8 @@ impl Operation {
     /// Returns the refresh that follows this login, on its connections.
     pub fn create_refresh(&self) -> Self {
         let refresh = Self { is_refresh: true, ..Self::new(&self.client, self.account) };
+        let immediate_request = self.channels.lock().immediate_request.take();
+        refresh.channels.lock().immediate_request = immediate_request;
         refresh.channels.lock().carriers.clone_from(&self.channels.lock().carriers);
         refresh
     }

@@ -12,6 +12,8 @@ const JITTER_MARGIN: Duration = Duration::from_millis(10);
 /// The silence after which a relay that has worked for an operator gets the help of HTTPS. It covers
 /// a retransmission on the relay's link.
 pub(crate) const CONNECTION_DELAY: Duration = scale(BASE_TIMEOUT, 3, 1);
+/// How long a request to the relay waits for the connection of one whose response is due.
+pub(crate) const CONNECTION_REUSE_TIMEOUT: Duration = BASE_TIMEOUT;
 /// The silence after which a second relay gets a request. It covers a new connection and a round.
 pub(crate) const HEDGE_DELAY: Duration = scale(REQUEST_TIMEOUT, 1, 2);
 /// The silence after which UDP counts as blocked, if no operator's datagram has arrived.

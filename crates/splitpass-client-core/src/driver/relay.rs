@@ -1,22 +1,58 @@
-//! The URL of an operation's relay, and the hedged request that passes a slow or dead one.
-//!
-//! Every relay serves every range, so another digit in the URL leads to another relay. An operation hedges
-//! at most once: see `journal/relay-hedging.md`.
+//! An operation's requests to its relay: their URL, their connection, and the hedged request that passes a
+//! slow or dead relay. `journal/relay-hedging.md` has the measurements.
 
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::Poll;
 
 use futures::FutureExt as _;
+use futures::channel::oneshot;
+use futures::future::select;
 use splitpass_protocol::transport::{
     RELAY_PATH, RELAY_RANGE_COUNT, RELAY_RANGE_PLACEHOLDER, RelayResponse,
 };
 
-use crate::delivery::timers::HEDGE_DELAY;
+use crate::delivery::timers::{CONNECTION_REUSE_TIMEOUT, HEDGE_DELAY};
 use crate::operation::Operation;
 use crate::{CarrierError, Carriers, PlatformFuture};
 
 type Response = PlatformFuture<Result<Vec<u8>, CarrierError>>;
+
+/// When a working relay responds to a request.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ResponseTime {
+    /// It awaits no operator's part in the operation, so the next request waits for its connection.
+    Immediate,
+    /// After a round trip to the operators, so a longer silence causes a hedged request.
+    Round,
+    Unknown,
+}
+
+/// Posts `body` to the operation's relay. Two requests that overlap need two HTTP/1.1 connections.
+pub(super) fn post_to_relay(
+    operation: &Operation,
+    connections: &Arc<dyn Carriers>,
+    body: Vec<u8>,
+    response_time: ResponseTime,
+) -> Response {
+    let (sender, receiver) =
+        (response_time == ResponseTime::Immediate).then(oneshot::channel::<()>).unzip();
+    let mut previous =
+        std::mem::replace(&mut operation.channels.lock().immediate_request, receiver);
+    let may_hedge = response_time == ResponseTime::Round;
+    let response = match previous.take_if(|it| it.try_recv().is_ok()) {
+        None => post_with_hedge(operation, connections, body, may_hedge),
+        Some(previous) => {
+            let timer = operation.get_platform().sleep(CONNECTION_REUSE_TIMEOUT);
+            let (operation, connections) = (operation.clone(), Arc::clone(connections));
+            Box::pin(
+                select(previous, timer)
+                    .then(move |_| post_with_hedge(&operation, &connections, body, may_hedge)),
+            )
+        }
+    };
+    Box::pin(response.inspect(move |_| drop(sender)))
+}
 
 /// Returns the parts of the relay's URL before and after its placeholder.
 pub(super) fn split_relay_url(operation: &Operation) -> Option<(&str, &str)> {
@@ -26,9 +62,9 @@ pub(super) fn split_relay_url(operation: &Operation) -> Option<(&str, &str)> {
     Some((&url[..start], &url[start + placeholder.len()..]))
 }
 
-/// Posts `body` to the operation's relay. If `may_hedge`, a second relay gets it after [`HEDGE_DELAY`],
-/// and the first to respond serves the rest of the operation.
-pub(super) fn post_to_relay(
+/// If `may_hedge`, and once per operation, the relay of another range also gets `body` after [`HEDGE_DELAY`].
+/// The first to respond serves the rest of the operation.
+fn post_with_hedge(
     operation: &Operation,
     connections: &Arc<dyn Carriers>,
     body: Vec<u8>,
