@@ -106,7 +106,7 @@ impl Server {
         });
 
         for (worker, listener) in std::iter::zip(executors.workers.iter(), listeners) {
-            worker.spawn(serve_clients(Arc::clone(&server), listener));
+            worker.spawn(serve_clients(Arc::clone(&server), listener, worker_count));
         }
         if let Some(listener) = metrics_listener {
             let listener = TcpListener::from_std(listener).map_err(ServerError::Runtime)?;

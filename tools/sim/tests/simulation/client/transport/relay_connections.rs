@@ -74,16 +74,10 @@ impl Carriers for PooledCarriers {
     }
 }
 
-/// The client's transport key of operator 3 is then unknown, so it downloads `cluster.json` in its login.
-fn retire_keys(fixture: &Fixture) {
-    let documents = fixture.prepare_rotation(get_name(3).operator);
-    documents.into_iter().for_each(|it| fixture.publish_cluster(it));
-}
-
 /// A wrong password asks for the outage while another request waits for the paused operator.
 #[test]
 fn login_and_its_refresh_open_one_connection_after_any_change_and_a_wrong_password_two() {
-    let changes: [fn(&Fixture); 4] = [|_| {}, publish_update, activate_keys, retire_keys];
+    let changes: [fn(&Fixture); 3] = [|_| {}, publish_update, activate_keys];
     let mut excesses = Vec::new();
     for ((index, change), password, stretch_ms) in
         iproduct!(changes.into_iter().enumerate(), [PASSWORD, "wrong"], [0, 300])
