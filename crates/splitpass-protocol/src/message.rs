@@ -286,8 +286,8 @@ pub enum Response {
 pub enum PeerStatus {
     /// One of them has answered its last heartbeat, or has refused the connection.
     Responsive,
-    /// Their last heartbeats have timed out.
-    Stalled,
+    /// Their last heartbeats have timed out. They are [`Self::Silent`] within this many seconds.
+    Stalled(u8),
     /// They have answered no heartbeat for 10 s.
     Silent,
 }

@@ -45,6 +45,8 @@ pub struct Conditions {
     /// Whether a silent relay causes a hedged request: its URL names a range, and there are no datagrams.
     pub hedges_relay: bool,
     pub connection_policy: ConnectionPolicy,
+    /// Whether three replies are of no more use than none, so that a relay should wait for all.
+    pub needs_all_replies: bool,
     /// Whether a later operation repeats what is lost.
     pub sends_datagrams_once: bool,
     /// Random, and equal for all operators so that their retries coincide.

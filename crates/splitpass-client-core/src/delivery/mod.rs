@@ -160,6 +160,7 @@ impl Scheduler {
                 _ if max_count == 0 => (0, 0),
                 _ if conditions.mode == Mode::Lingering && has_page => (1, max_count),
                 _ if conditions.mode == Mode::Lingering => (0, 0),
+                count @ 1.. if conditions.needs_all_replies => (count, count),
                 // These replace requests whose replies are late, and those replies serve as well.
                 ..THRESHOLD => (1, max_count),
                 count => (THRESHOLD, count),

@@ -1,5 +1,6 @@
 //! Whether an operator that is silent toward the client is out of service, stalled, or only slow.
 
+use std::mem::discriminant;
 use std::time::Duration;
 
 use splitpass_protocol::encoding::encode;
@@ -7,6 +8,7 @@ use splitpass_protocol::message::{PeerStatus, Refusal, Request, Response};
 use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
 
+use crate::Carrier;
 use crate::delivery::ConnectionPolicy;
 use crate::delivery::timers::REQUEST_TIMEOUT;
 use crate::exchange::{Event, Exchange, OperatorReply};
@@ -16,6 +18,9 @@ use crate::operation::{Failure, Operation};
 ///
 /// After the first round it asks one witness every [`REQUEST_TIMEOUT`], in turn, because a liar may
 /// repeat an outdated report. If that one's report has changed, it asks the others too.
+///
+/// These polls decide whether a suspect gets a connection. So a client that has only a relay omits them
+/// while all witnesses report a stall, and asks again when they expect the outage.
 pub(super) struct OutageQuery {
     exchange: Exchange,
     witnesses: OperatorSet,
@@ -26,14 +31,20 @@ pub(super) struct OutageQuery {
     reports: [[PeerStatus; OPERATOR_COUNT]; OPERATOR_COUNT],
     /// The witness whose turn it is, until its reply.
     polled_witness: Option<OperatorIndex>,
+    /// Whether the next poll asks every undecided witness.
+    expects_outage: bool,
     poll_count: usize,
     poll_time: Duration,
+    /// The latest time at which a witness has expected a stall to become an outage.
+    outage_time: Duration,
 }
 
 impl OutageQuery {
     pub fn start(operation: Operation, witnesses: OperatorSet, suspects: OperatorSet) -> Self {
         let mut exchange = Exchange::new(operation);
-        exchange.driver.scheduler.conditions.connection_policy = ConnectionPolicy::Never;
+        let conditions = &mut exchange.driver.scheduler.conditions;
+        (conditions.connection_policy, conditions.needs_all_replies) =
+            (ConnectionPolicy::Never, true);
         let mut query = Self {
             poll_time: exchange.get_time() + REQUEST_TIMEOUT,
             exchange,
@@ -42,7 +53,9 @@ impl OutageQuery {
             legacy_witnesses: Default::default(),
             reports: [[PeerStatus::Responsive; OPERATOR_COUNT]; OPERATOR_COUNT],
             polled_witness: None,
+            expects_outage: false,
             poll_count: 0,
+            outage_time: Duration::ZERO,
         };
         witnesses.iter().for_each(|witness| query.ask_witness(witness));
         query
@@ -51,7 +64,7 @@ impl OutageQuery {
     /// Returns the suspects that every witness has last reported as stalled or silent.
     pub fn list_stalled(&self) -> OperatorSet {
         let is_stalled = |suspect: &OperatorIndex| {
-            self.witnesses.iter().all(|it| self.get_status(it, *suspect) >= PeerStatus::Stalled)
+            self.witnesses.iter().all(|it| self.get_status(it, *suspect) != PeerStatus::Responsive)
         };
         self.suspects.iter().filter(is_stalled).collect()
     }
@@ -89,7 +102,9 @@ impl OutageQuery {
                 _ => continue,
             };
             let was_polled = self.polled_witness.take_if(|it| *it == witness).is_some();
-            if std::mem::replace(&mut self.reports[offset], report) != report {
+            let previous = std::mem::replace(&mut self.reports[offset], report);
+            self.postpone_poll(witness);
+            if previous.each_ref().map(discriminant) != report.each_ref().map(discriminant) {
                 for other in self.list_undecided().iter().filter(|it| was_polled && *it != witness)
                 {
                     self.ask_witness(other);
@@ -104,7 +119,27 @@ impl OutageQuery {
         self.polled_witness = candidates.iter().cycle().nth(self.poll_count);
         self.poll_count += 1;
         self.poll_time = self.exchange.get_time() + REQUEST_TIMEOUT;
-        self.polled_witness.into_iter().for_each(|witness| self.ask_witness(witness));
+        let asks_all = std::mem::take(&mut self.expects_outage);
+        for witness in candidates.iter() {
+            if asks_all || Some(witness) == self.polled_witness {
+                self.ask_witness(witness);
+            }
+        }
+    }
+
+    /// Takes the new report of `witness` into account for the time of the next poll.
+    fn postpone_poll(&mut self, witness: OperatorIndex) {
+        for suspect in self.suspects.iter() {
+            if let PeerStatus::Stalled(remaining_s) = self.get_status(witness, suspect) {
+                let time = self.exchange.get_time() + Duration::from_secs(remaining_s.into());
+                self.outage_time = self.outage_time.max(time);
+            }
+        }
+        let has_only_relay =
+            self.exchange.operation.client.config.transport == Some(Carrier::Relay);
+        if has_only_relay && self.list_stalled() == self.suspects {
+            (self.poll_time, self.expects_outage) = (self.poll_time.max(self.outage_time), true);
+        }
     }
 
     fn ask_witness(&mut self, witness: OperatorIndex) {

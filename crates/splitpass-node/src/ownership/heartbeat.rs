@@ -66,7 +66,10 @@ impl Link {
     fn get_status(&self, now: Duration) -> PeerStatus {
         match self.contact_time.filter(|_| !self.is_reachable) {
             Some(time) if time + MIN_OUTAGE_DURATION <= now => PeerStatus::Silent,
-            Some(_) if self.is_stalled => PeerStatus::Stalled,
+            Some(time) if self.is_stalled => {
+                let remaining_ms = (time + MIN_OUTAGE_DURATION - now).as_millis();
+                PeerStatus::Stalled(remaining_ms.div_ceil(1000) as u8)
+            }
             _ => PeerStatus::Responsive,
         }
     }

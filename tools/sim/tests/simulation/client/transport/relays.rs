@@ -264,6 +264,29 @@ fn wrong_password_gets_the_later_answers_through_the_relay() {
     assert_eq!(capture.list_receivers(Carrier::Https), [0; 0]);
 }
 
+/// Peers report the outage 10 s after the last answered heartbeat, which may precede the pause by 1 s.
+#[test]
+fn wrong_password_waits_for_an_outage_without_polling_and_is_reported_within_1_s_of_it() {
+    for (pause_s, max_duration_ms, max_count) in [(3, 8000, 8), (6, 5000, 8), (13, 400, 4)] {
+        let (fixture, hooks) = (Fixture::new(0), PostCounter::default());
+        fixture.set_round_trips([10, 20, 35, 50, 60]);
+        fixture.pause(get_name(1));
+        fixture.advance_time(pause_s * SECOND);
+        let relay = Some(fixture.network.add_relay(RelayBehavior::Honest));
+        let platform =
+            HookedPlatform { inner: fixture.create_client_driver(), hooks: hooks.clone() };
+        let config = ClientConfig { relay, transport: Some(Carrier::Relay), ..Default::default() };
+        let client = Client::new(fixture.get_cluster(), Arc::new(platform), config);
+        let (result, duration) = fixture.log_in_with(&client, "wrong", None);
+        assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);
+        let count = hooks.count.load(Ordering::Relaxed);
+        assert!(
+            duration <= max_duration_ms * MILLISECOND && count <= max_count,
+            "{pause_s} s: {duration:?}, {count} requests"
+        );
+    }
+}
+
 #[test]
 fn paused_relay_costs_200_ms_once_and_a_dead_one_nothing() {
     let relays = [(RelayBehavior::Paused, 200), (RelayBehavior::Dead, 0)];
