@@ -21,7 +21,8 @@ use super::Connections;
 use super::platform::create_platform;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// A health check that takes longer shows a slow machine or network.
+/// A health check that exceeds the fastest by this much shows a slow machine or network. A real balancer
+/// is beside its relays, and this one is as far away as the clients.
 const SLOW_CHECK_DURATION: Duration = Duration::from_millis(100);
 const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 /// The most connections with which a relay gets another, in percent of the mean.
@@ -116,13 +117,21 @@ impl RelayBalancer {
         let carriers = create_platform(Connections::Reused, 1).open_carriers();
         let (primaries, relay) = (&self.relays[..self.primary_count], &self.relays[index]);
         let body = RelayRequest { reply_count: 0, awaited_count: 0, packets: Vec::new() }.encode();
+        let mut min_duration = CHECK_TIMEOUT;
         loop {
             if index < self.primary_count || primaries.iter().all(|it| it.get_health() < Health::Up)
             {
                 let (start_time, response) = (Instant::now(), relay.post(&*carriers, body.clone()));
                 let health = match timeout(CHECK_TIMEOUT, response).await {
-                    Ok(Ok(_)) if start_time.elapsed() <= SLOW_CHECK_DURATION => Health::Up,
-                    Ok(Ok(_)) => Health::Slow,
+                    Ok(Ok(_)) => {
+                        let duration = start_time.elapsed();
+                        min_duration = min_duration.min(duration);
+                        if duration <= min_duration + SLOW_CHECK_DURATION {
+                            Health::Up
+                        } else {
+                            Health::Slow
+                        }
+                    }
                     _ => Health::Down,
                 };
                 let mut checks = relay.checks.lock();
