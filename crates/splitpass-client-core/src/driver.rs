@@ -312,7 +312,10 @@ impl Driver {
         let is_large = |packet: &RequestPacket| {
             self.scheduler.deliveries[packet.operator.to_offset()].is_large(packet.get_id())
         };
-        if request.reply_count == 0 || request.packets.iter().all(is_for_document) {
+        // A relay answers a download from its own copy, and one reply ends the request.
+        if request.reply_count == 0
+            || request.reply_count == 1 && request.packets.iter().any(is_for_document)
+        {
             ResponseTime::Immediate
         } else if self.scheduler.conditions.hedges_relay
             && usize::from(request.reply_count) >= THRESHOLD
@@ -356,6 +359,8 @@ impl Driver {
         post: &Post,
         response: Result<Vec<u8>, CarrierError>,
     ) {
+        // The error of a hedged request says nothing about its copy.
+        self.has_sent |= operation.channels.lock().range_offset.is_some();
         self.has_sent |= !response.as_ref().is_err_and(CarrierError::is_unsent);
         let packets = response.and_then(|bytes| decode_response(post.carrier, &bytes));
         let error = packets.as_ref().err().map(|error| match post.carrier {

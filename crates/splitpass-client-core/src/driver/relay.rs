@@ -3,11 +3,10 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::task::Poll;
+use std::task::{Context, Poll, ready};
 
 use futures::FutureExt as _;
 use futures::channel::oneshot;
-use futures::future::select;
 use splitpass_protocol::transport::{
     RELAY_PATH, RELAY_RANGE_COUNT, RELAY_RANGE_PLACEHOLDER, RelayResponse,
 };
@@ -23,35 +22,81 @@ type Response = PlatformFuture<Result<Vec<u8>, CarrierError>>;
 pub(super) enum ResponseTime {
     /// It awaits no operator's part in the operation, so the next request waits for its connection.
     Immediate,
-    /// After a round trip to the operators, so a longer silence causes a hedged request.
+    /// After a round trip to the operators, so the relay of another range gets a copy after [`HEDGE_DELAY`].
+    /// The first to respond serves the rest of the operation.
     Round,
     Unknown,
 }
 
-/// Posts `body` to the operation's relay. Two requests that overlap need two HTTP/1.1 connections.
+/// Posts `body` to the operation's relay.
 pub(super) fn post_to_relay(
     operation: &Operation,
     connections: &Arc<dyn Carriers>,
     body: Vec<u8>,
     response_time: ResponseTime,
 ) -> Response {
-    let (sender, receiver) =
-        (response_time == ResponseTime::Immediate).then(oneshot::channel::<()>).unzip();
-    let mut previous =
-        std::mem::replace(&mut operation.channels.lock().immediate_request, receiver);
-    let may_hedge = response_time == ResponseTime::Round;
-    let response = match previous.take_if(|it| it.try_recv().is_ok()) {
-        None => post_with_hedge(operation, connections, body, may_hedge),
-        Some(previous) => {
-            let timer = operation.get_platform().sleep(CONNECTION_REUSE_TIMEOUT);
-            let (operation, connections) = (operation.clone(), Arc::clone(connections));
-            Box::pin(
-                select(previous, timer)
-                    .then(move |_| post_with_hedge(&operation, &connections, body, may_hedge)),
-            )
-        }
+    let (sender, receiver) = oneshot::channel::<()>();
+    let (mut previous, offset) = {
+        let mut channels = operation.channels.lock();
+        let receiver = (response_time == ResponseTime::Immediate).then_some(receiver);
+        (std::mem::replace(&mut channels.immediate_request, receiver), channels.range_offset)
     };
-    Box::pin(response.inspect(move |_| drop(sender)))
+    let (url, platform) =
+        (build_relay_url(operation, offset.unwrap_or(0)), operation.get_platform());
+    // Two requests that overlap need two HTTP/1.1 connections.
+    let mut wait = (previous.take_if(|it| it.try_recv().is_ok()))
+        .map(|it| (it, platform.sleep(CONNECTION_REUSE_TIMEOUT)));
+    let mut first = wait.is_none().then(|| connections.post(&url, body.clone()));
+    let mut hedge_timer =
+        (response_time == ResponseTime::Round).then(|| platform.sleep(HEDGE_DELAY));
+    // A balancer may give adjacent ranges to one relay.
+    let offset = RELAY_RANGE_COUNT / 2 - 2 + (operation.client.shared.get_relay_seed() % 5) as u8;
+    let hedge_url = hedge_timer.as_ref().map(|_| build_relay_url(operation, offset));
+    let (channels, connections) = (Arc::clone(&operation.channels), Arc::clone(connections));
+    let (mut hedge, mut result) = (None::<Response>, None);
+    Box::pin(poll_fn(move |context| {
+        // The caller drops this future with its result, which cancels the next request's `wait`.
+        let _sender = &sender;
+        if let Some((previous, timer)) = &mut wait {
+            if previous.poll_unpin(context).is_pending() {
+                ready!(timer.poll_unpin(context));
+            }
+            (wait, first) = (None, Some(connections.post(&url, body.clone())));
+        }
+        if let Some(timer) = &mut hedge_timer
+            && timer.poll_unpin(context).is_ready()
+        {
+            hedge_timer = None;
+            // An operation hedges only once.
+            let is_first = channels.lock().range_offset.is_none();
+            channels.lock().range_offset.get_or_insert(0);
+            hedge = hedge_url
+                .as_ref()
+                .filter(|_| is_first)
+                .map(|url| connections.post(url, body.clone()));
+        }
+        if let Some(response) = poll_response(&mut first, context) {
+            result = Some(response);
+        }
+        // A balancer's error page must not end the first request.
+        if let Some(Ok(bytes)) = poll_response(&mut hedge, context)
+            && RelayResponse::decode(&bytes).is_ok()
+        {
+            channels.lock().range_offset = Some(offset);
+            return Poll::Ready(Ok(bytes));
+        }
+        result.take_if(|it| it.is_ok() || hedge.is_none()).map_or(Poll::Pending, Poll::Ready)
+    }))
+}
+
+/// Empties `request` when it returns its response.
+fn poll_response(
+    request: &mut Option<Response>,
+    context: &mut Context<'_>,
+) -> Option<Result<Vec<u8>, CarrierError>> {
+    let Poll::Ready(response) = request.as_mut()?.poll_unpin(context) else { return None };
+    *request = None;
+    Some(response)
 }
 
 /// Returns the parts of the relay's URL before and after its placeholder.
@@ -60,56 +105,6 @@ pub(super) fn split_relay_url(operation: &Operation) -> Option<(&str, &str)> {
         (operation.client.config.relay.as_deref()?, RELAY_RANGE_PLACEHOLDER.as_bytes());
     let start = url.as_bytes().windows(placeholder.len()).position(|it| it == placeholder)?;
     Some((&url[..start], &url[start + placeholder.len()..]))
-}
-
-/// If `may_hedge`, and once per operation, the relay of another range also gets `body` after [`HEDGE_DELAY`].
-/// The first to respond serves the rest of the operation.
-fn post_with_hedge(
-    operation: &Operation,
-    connections: &Arc<dyn Carriers>,
-    body: Vec<u8>,
-    may_hedge: bool,
-) -> Response {
-    let offset = operation.channels.lock().range_offset;
-    let url = build_relay_url(operation, offset.unwrap_or(0));
-    if !may_hedge || offset.is_some() {
-        return connections.post(&url, body);
-    }
-    let mut first = connections.post(&url, body.clone());
-    let mut timer = Some(operation.get_platform().sleep(HEDGE_DELAY));
-    // A balancer may give adjacent ranges to one relay.
-    let offset = RELAY_RANGE_COUNT / 2 - 2 + (operation.client.shared.get_relay_seed() % 5) as u8;
-    let (hedge_url, mut body) = (build_relay_url(operation, offset), body);
-    let (channels, connections) = (Arc::clone(&operation.channels), Arc::clone(connections));
-    let (mut hedge, mut first_error) = (None::<Response>, None);
-    Box::pin(poll_fn(move |context| {
-        if first_error.is_none()
-            && let Poll::Ready(response) = first.poll_unpin(context)
-        {
-            match response {
-                // The hedge may have been delivered, so the error must not say that nothing was sent.
-                Err(error) if timer.is_none() => {
-                    first_error = Some(CarrierError(["no response: ", &error.0].concat()))
-                }
-                response => return Poll::Ready(response),
-            }
-        }
-        if timer.take_if(|it| it.poll_unpin(context).is_ready()).is_some()
-            && channels.lock().range_offset.is_none()
-        {
-            channels.lock().range_offset = Some(0);
-            hedge = Some(connections.post(&hedge_url, std::mem::take(&mut body)));
-        }
-        if let Some(Poll::Ready(response)) = hedge.as_mut().map(|it| it.poll_unpin(context)) {
-            hedge = None;
-            // A balancer's error page must not end the first request.
-            if response.as_ref().is_ok_and(|bytes| RelayResponse::decode(bytes).is_ok()) {
-                channels.lock().range_offset = Some(offset);
-                return Poll::Ready(response);
-            }
-        }
-        first_error.take_if(|_| hedge.is_none()).map_or(Poll::Pending, |it| Poll::Ready(Err(it)))
-    }))
 }
 
 /// `range_offset` is added to the account's range.

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use itertools::iproduct;
 use splitpass_client_core::{Carriers, PlatformFuture};
+use splitpass_protocol::transport::RelayRequest;
 
 use super::downloads::activate_keys;
 use super::update_waits::publish_update;
@@ -18,6 +19,8 @@ const RELAY_ROUND_TRIP: Duration = Duration::from_millis(20);
 struct ConnectionCounter {
     platform: Arc<dyn Platform>,
     stretch_duration: Duration,
+    /// Is added to a request that awaits no reply.
+    notification_delay: Duration,
     connection_count: Arc<AtomicUsize>,
 }
 
@@ -64,7 +67,9 @@ impl Carriers for PooledCarriers {
             self.counter.connection_count.fetch_add(1, Relaxed);
         }
         let (inner, idle_count) = (Arc::clone(&self.inner), Arc::clone(&self.idle_count));
-        let (delay, url) = (self.counter.platform.sleep(RELAY_ROUND_TRIP), url.to_owned());
+        let is_notification = RelayRequest::decode(&body).unwrap().reply_count == 0;
+        let delay = RELAY_ROUND_TRIP + self.counter.notification_delay * u32::from(is_notification);
+        let (delay, url) = (self.counter.platform.sleep(delay), url.to_owned());
         Box::pin(async move {
             delay.await;
             let response = inner.post(&url, body).await;
@@ -79,9 +84,11 @@ impl Carriers for PooledCarriers {
 fn login_and_its_refresh_open_one_connection_after_any_change_and_a_wrong_password_two() {
     let changes: [fn(&Fixture); 3] = [|_| {}, publish_update, activate_keys];
     let mut excesses = Vec::new();
-    for ((index, change), password, stretch_ms) in
-        iproduct!(changes.into_iter().enumerate(), [PASSWORD, "wrong"], [0, 300])
-    {
+    for ((index, change), password, (stretch_ms, delay_ms)) in iproduct!(
+        changes.into_iter().enumerate(),
+        [PASSWORD, "wrong"],
+        [(0, 0), (300, 0), (0, 170)]
+    ) {
         let fixture = Fixture::new(0);
         let (relay, transport) =
             (Some(fixture.network.add_relay(RelayBehavior::Honest)), Some(Carrier::Relay));
@@ -89,6 +96,7 @@ fn login_and_its_refresh_open_one_connection_after_any_change_and_a_wrong_passwo
         let hooks = ConnectionCounter {
             platform: Arc::clone(&inner),
             stretch_duration: stretch_ms * MILLISECOND,
+            notification_delay: delay_ms * MILLISECOND,
             connection_count: Arc::default(),
         };
         let connection_count = Arc::clone(&hooks.connection_count);
@@ -109,7 +117,7 @@ fn login_and_its_refresh_open_one_connection_after_any_change_and_a_wrong_passwo
         let count = connection_count.load(Relaxed);
         excesses.extend(
             (count > 1 + usize::from(password != PASSWORD))
-                .then_some((index, password, stretch_ms, count)),
+                .then_some((index, password, stretch_ms, delay_ms, count)),
         );
     }
     assert_eq!(excesses, []);
