@@ -178,3 +178,5 @@ Placements, peers' statuses, batched session checks, the order of claims and the
 saved 0.6 KB. The messages of removed panics are still in the data, about 3 KB before compression: the linked module does not say where each ends.
 
 The account key and the third round of a change raised it to 413.4 KB, and the limit to 414 KB. Every change and reset must pass a key on, so a page cannot leave that code out.
+
+The hedged request to a second relay, the wait for its connection and the timed question about an outage raised it to 416.0 KB, and the limit to 417 KB.
