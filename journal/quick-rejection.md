@@ -52,3 +52,24 @@ and four reports of the outage, which took under 300 ms at a round trip of 20 ms
 
 It is weaker in one execution. Two liars and an honest fifth that is cut off from its peers sign a session with the old password just before the write, and the fifth gets the write within the lease.
 The change is then reported while a verifier still accepts that session. So it was removed.
+
+## Option not taken: a report after 1 s
+
+In a flash crowd the typos of a pause's first 10 s are 5% of a run's, so their p99 is 10 s against a target of 1.5. I built a report after one unanswered heartbeat of 1 s. In the simulator a typo that began 1 s into
+a pause then took 1.85 s by datagram, and from the third second 300 ms.
+
+**It is weaker, and so is every design that meets that target.** Take a typo 1 s into a long pause, and a correct password beside two liars 1 s into a pause of 5 s. The client gets four consistent evaluations that open nothing,
+four reports and no packet from the fifth in both. It cannot reject the first within 1.5 s and log in with the second. Two fault tests require that login, and failed. Only a proof of each evaluation would separate the cases,
+and that reveals which accounts exist.
+
+## Waiting without polling
+
+A waiting typo asked one witness every second, and a flash crowd has 250,000 of them by the tenth. A stalled status now carries the seconds until the outage, rounded up, which spreads those clients over a second.
+A client that has only a relay asks again at that time. Others still poll, because a changed report opens their connection to the fifth. The relay also awaits all four reports, where it responded after three.
+
+| A typo through a relay 45 ms away, 0.2% loss, one run each | Requests: before | After | p50; p99 before, ms | After |
+|---|---|---|---|---|
+| The pause's first 12 s, 240 typos | 9.5 | 6.5 | 3,870; 9,816 | 4,908; 10,012 |
+| From its 15th second, 300 typos | 4.0 | 3.0 | 719; 968 | 719; 987 |
+
+The first row's median rose by 1 s. The rounding explains up to that much, and so does the pause's position between two heartbeats. I did not separate them. The remaining requests repeat the start to the fifth, which may return.

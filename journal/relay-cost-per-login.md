@@ -71,3 +71,17 @@ backlog. Bounded loads cannot remove such a relay: at ten times the latency it s
 | A typo took up to 10 s, and 3.8 requests on average. A client with only a relay waits until the peers report the outage, 10 s into the pause. | None. The typos' target of 1.5 s cannot hold if that is over 1% of a run. |
 
 After these changes a run at 200 logins/s had a p50 of 524 ms and a p99 of 826, against limits of 490 and 618. The region that lost its relay had a p99 of 894 ms, and every stuffing attempt was evaluated.
+
+## The segments of one login
+
+A trace at an MTU of 1,500 had 22 segments for a login with a hold of 300 ms.
+
+| Exchange | To the relay, bytes | From it | Segments with acknowledgements |
+|---|---|---|---|
+| TCP and TLS | 238, 64 | 654 | 7 |
+| The first round | 1,585 | 1,836 | 6 |
+| The second, with two late evaluations | 1,447 | 3,199 | 5 |
+| The third request, and the close | 601 | 207 | 4 |
+
+No header decides a segment: the three messages that exceed one have more sealed bytes than a segment fewer would hold. A first response with all five evaluations would save about three segments, and cost 40 to 75 ms.
+The flash crowd's p99 has no such room. So a healthy login's packets are unchanged. What fell is [a typo's requests](quick-rejection.md#waiting-without-polling) and [the second connections](relay-hedging.md#overlapping-requests).

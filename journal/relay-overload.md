@@ -100,3 +100,23 @@ The guide's HAProxy configuration served all 600 logins of each of three runs, w
 | Starved nodes behind a healthy relay; no login succeeded | 2.7, and **1.3** after the change | The Rust client dropped its pool after 750 ms without a response, and with it the connection that then delivered that response. It now keeps a pool's only connection. |
 | The nodes limit an unlisted relay as one source | 1.2 to 1.4 | Probably the same, or concurrent requests on HTTP/1.1. Not measured after the change. |
 | One source at 150 logins/s, where the relay allows 40 | 5.6 to 6.6 | 80 to 85% are attempts that the limit on connections closes before TLS, and that the client repeats. Unchanged: they cost an `accept`, and the source still got about what the nodes allow it. |
+
+## The newest connection first
+
+The closed listener is gone. The forwarder above now delayed real TCP handshakes, and nine busy loops left one worker a tenth of a core. It got 900 logins/s for 14 s, and then 150. Goodput counts the logins of the last 6 s that
+succeeded at any time, which favours a variant that serves them after the overload. Clients were 50 ms away.
+
+| Variant | Goodput | Connection attempts per login | Packets of the run, thousands | The median is normal after, s |
+|---|---|---|---|---|
+| A closed listener, with clients 2 ms away | 490 | 9.6 | 571 | 10 |
+| A closed listener | 377, 451, 427 | 9.4 | 549, 560, 563 | over 12, 10, 10 |
+| The kernel's queue, with silent drops | 387, 373 | 2.0 | 572, 557 | over 12 |
+| **Accept, serve the newest, and reset after 3 s** | 380, 360 | 3.0 | 465, 461 | 4, 6 |
+| A socket filter that drops a varying share of the SYN packets | 195, beside another job | 1.8 | | over 12 |
+
+So a round trip costs the closed listener 8 to 23% of its goodput, not half. It is still a seventh ahead of the newest-first queue, but here the forwarder's core pays for the kernel's refusals. On separate machines
+packets cost a relay more than its own work. The queue has a sixth fewer, resets no handshake in flight, and recovers twice as fast.
+
+These rows are a prototype's. The shipped queue also accepts at most 32 connections per pass and has a maximum length. It tells a balancer nothing, so it relies on health checks, bounded loads and [the clients' hedging](relay-hedging.md).
+
+**The target of 3 s is missed,** and the p99 needed over 10 s. Refused logins return on new connections for 10 s, and before its handshake a relay cannot tell those from new logins.

@@ -1,0 +1,45 @@
+# Passing a slow or dead relay
+
+## Problem
+
+At the peak one relay that lost 1.4 cores set the p99 of all 16, and a flash crowd has about 100. A client with only a relay waited 3.3 s for a silent one. A browser with the default options did the opposite:
+after 200 ms it opened five connections to the nodes. A first round on a new connection takes longer than that from a round trip of 50 ms, and so does any lost segment. The workloads use only relays, so no run had shown it.
+
+## Decision
+
+With `{range}` in the URL and no datagrams, a round that is silent for 500 ms goes to a second relay too, under a digit 6 to 10 further on. The first to respond serves the rest of the operation. An operation hedges once, and
+connects to nodes only after 1 s. A write is never hedged, because its replies wait for a lease.
+
+| Option, only reasoned about | Why not |
+|---|---|
+| The same URL | A balancer that hashes the range sends it to the same relay. |
+| 300 or 400 ms | A healthy first round takes about 350 ms at a round trip of 80 ms, so a region would hedge together. |
+| A budget of hedges | A browser makes one login, and has no state to keep one in. |
+
+The price is a second connection for every client whose first round exceeds 500 ms. That includes all clients beyond a round trip of about 150 ms, and all clients of a region whose relays are all slow.
+
+## Measurements
+
+Four relays stood behind the generator's balancer and a `tun` forwarder, 45 ms from the clients with 0.2% loss. The hold was 300 ms, and the operators were 8 to 110 ms away. One run each, on shared cores:
+
+| Operator 1 paused, no relay fault | p99, ms | p99.9, ms | Connections per operation |
+|---|---|---|---|
+| 960 logins: before; after | 912; 912 | 1,652; 1,112 | 1.05; 1.03 |
+| 1,200 logins: before; after | 894; 876 | 1,619; 1,134 | 1.004; 1.007 |
+
+The p99.9 is one login, most likely one whose SYN was lost and repeated after 1 s. In the simulator a paused or slow relay costs 500 ms in either round.
+
+**Hedging does not lower a p99 that loss sets.** Twelve segments are on a login's critical path, so 2.4% of the logins lose one, and repairing it takes 200 to 300 ms. A hedge needs longer. At a round trip of 80 ms that puts
+them over 1 s. `TCP_RTO_MIN_US` at the relay was not tried: a new connection's timeout is three round trips anyway, which at 80 ms saves 40 ms of one segment's repair.
+
+## Overlapping requests
+
+A trace of real requests showed why a key rotation cost up to 1.9 connections. The download of `cluster.json` left just before the second round, and a refresh just before the response to the login's last request.
+A request now waits up to 200 ms for one that needs no operator's answer. That costs at most one round trip, where a connection costs two.
+
+| Connections per login, 30 ms from the relay, no pause | Before, 12 logins | After, 50 logins |
+|---|---|---|
+| One operator's new keys | 1.00 | 1.02 |
+| The retirement of its old keys | 1.33 | 1.00 |
+
+[The runs with a paused operator](cluster-json-pages.md#with-real-processes) were not repeated. Beside one, the simulator still shows two connections for a login after a retirement and three for a typo. Its relay has no copy of the document.
