@@ -79,6 +79,11 @@ pub const TARGETS: [Target; 17] = [
         generate_seed: |rng| choose_text(&login_service::JWT_SEEDS, rng),
     },
     Target {
+        name: "account-list",
+        run: login_service::parse_list,
+        generate_seed: |_| b"Title\r\nname;email\r\n\"A; B\";a@example.com\r\n".to_vec(),
+    },
+    Target {
         name: "login-json",
         run: login_service::parse_config,
         generate_seed: |_| login_service::CONFIG_SEED.into(),
