@@ -5,14 +5,22 @@ import { randomBytes } from "node:crypto";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { text } from "node:stream/consumers";
+import { setTimeout as sleep } from "node:timers/promises";
 import { after, before, describe, it } from "node:test";
 
 import { sql } from "kysely";
 import { Webhook } from "standardwebhooks";
 
 import { assertDescribed, description } from "./support/administration.js";
-import { type DatabaseName, DATABASES, Deployment, waitUntil } from "./support/deployment.js";
+import {
+  createCookies,
+  type DatabaseName,
+  DATABASES,
+  Deployment,
+  waitUntil,
+} from "./support/deployment.js";
 import { submitForm, waitForResult } from "./support/device.js";
+import { createProtectedUser, enterPassword, submitProof } from "./support/factors.js";
 
 type Event = Record<"id" | "type" | "time" | "sub" | "source", string> & {
   client_id: string | null;
@@ -94,6 +102,19 @@ function defineTests(database: DatabaseName): void {
       assert.deepEqual(rows, [{ is_event_pending: 1 }, { is_event_pending: 1 }]);
     });
 
+    it("sends a login whose second factor comes after the cursor has passed its password", async () => {
+      const user = await createProtectedUser(deployment);
+      const agent = await enterPassword(deployment, user);
+      const countEvents = (type: string) =>
+        [...receiver.events["/all"].values()].filter(
+          (it) => it.sub === user.subject && it.type === type,
+        ).length;
+      await waitUntil("the password's event arrives", () => countEvents("factor_requested"));
+      const loginCount = countEvents("login");
+      await submitProof(agent, user.app.createCode());
+      await waitUntil("the login's event arrives", () => countEvents("login") > loginCount);
+    });
+
     it("names no client that does not exist", async () => {
       const user = await deployment.createUser();
       await fetch(`${deployment.origin}/api/report`, {
@@ -141,6 +162,24 @@ function defineTests(database: DatabaseName): void {
     await waitUntil("the erased account's events are deleted", async () =>
       (await readEvents()).every((row) => !("sealed_account_id" in row && row.sealed_account_id)),
     );
+  });
+
+  it("gives the event of a plain login that commits late a new time", async () => {
+    const user = await deployment.createUser();
+    const proof = await deployment.prove(await deployment.getUsername(user.email), user.password);
+    const { login } = await deployment.database.transaction().execute(async (transaction) => {
+      const lock = database === "SQLite" ? "DELETE FROM clients" : "LOCK sessions IN SHARE MODE";
+      await sql.raw(lock).execute(transaction);
+      const login = deployment.post("login", proof, createCookies());
+      // Longer than the service allows a commit, and shorter than its timeout.
+      await sleep(3700);
+      return { login };
+    });
+    const commitTime = Date.now();
+    assert.equal((await login).email, user.email);
+    await receiver.waitForEvents(user.subject, [...SIGN_UP_EVENTS, "login null"]);
+    const events = [...receiver.events["/all"].values()].filter(({ sub }) => sub === user.subject);
+    assert.ok(events.some(({ time }) => Date.parse(time) > commitTime - 1000));
   });
 
   if (database !== "PostgreSQL") return;
