@@ -29,6 +29,7 @@ build_tests() {
 run_simulator() {
     cargo build --profile simulation --package splitpass-sim
     nice "$target_directory/simulation/splitpass-sim" --count $((200 * $(getconf _NPROCESSORS_ONLN)))
+    nice "$target_directory/simulation/splitpass-sim" --account-keys --count $((20 * $(getconf _NPROCESSORS_ONLN)))
 }
 
 start_virtual_time_tests() {

@@ -8,7 +8,10 @@ use itertools::Itertools as _;
 use rayon::prelude::*;
 use splitpass_history::{Excuse, check_without};
 use splitpass_sim::attack::run_attack;
-use splitpass_sim::scenario::{run_balancing_scenario, run_ingress_scenario, run_scenario};
+use splitpass_sim::scenario::{
+    KEY_EVENT_PREFIX, run_account_key_scenario, run_balancing_scenario, run_ingress_scenario,
+    run_scenario,
+};
 
 /// Runs random fault scenarios and checks each history against the promises.
 #[derive(Parser)]
@@ -28,6 +31,9 @@ struct Arguments {
     /// Adds balancers, and slow and dead nodes, to every seed instead of every tenth.
     #[arg(long, conflicts_with_all = ["attacks", "ingress_faults"])]
     balancers: bool,
+    /// Adds an owner who checks its account key through writes of every kind.
+    #[arg(long, conflicts_with_all = ["attacks", "ingress_faults", "balancers"])]
+    account_keys: bool,
     /// Prints each scenario's faults and operations.
     #[arg(long)]
     verbose: bool,
@@ -58,6 +64,7 @@ fn run_seed(arguments: &Arguments, seed: u64) -> Counts {
         Arguments { attacks: true, .. } => run_attack,
         Arguments { ingress_faults: true, .. } => run_ingress_scenario,
         Arguments { balancers: true, .. } => run_balancing_scenario,
+        Arguments { account_keys: true, .. } => run_account_key_scenario,
         _ => run_scenario,
     };
     // The panic's message and the seed are already on standard error.
@@ -73,6 +80,9 @@ fn run_seed(arguments: &Arguments, seed: u64) -> Counts {
         let report = check_without(&mut result.history.clone(), Some(*excuse));
         let is_needed = report.count_violations() > result.report.count_violations();
         counts.insert(format!("seeds that need {excuse:?}"), is_needed.into());
+    }
+    for (_, name) in result.events.iter().filter_map(|event| event.split_once(KEY_EVENT_PREFIX)) {
+        *counts.entry(format!("{KEY_EVENT_PREFIX}{name}")).or_default() += 1;
     }
     if arguments.verbose {
         println!("{}", result.events.join("\n"));

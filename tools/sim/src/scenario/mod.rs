@@ -1,5 +1,6 @@
 //! One random run: clients and guessers under random faults, checked against the promises.
 
+mod account_key;
 mod balancing;
 mod clients;
 mod documents;
@@ -15,7 +16,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::{OptionFuture, join_all, join3};
+use futures::future::{OptionFuture, join_all, join3, join4};
 use rand::RngExt as _;
 use rand::distr::uniform::{SampleRange, SampleUniform};
 use rand::seq::{IndexedRandom as _, SliceRandom as _};
@@ -24,6 +25,7 @@ use splitpass_history::{History, Outage, Report, check};
 use splitpass_protocol::store::Table;
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
 
+pub use self::account_key::KEY_EVENT_PREFIX;
 use self::provider::Provider;
 use self::shares::{DormantAccounts, SHARE_LOSS_PROBABILITY};
 use crate::malicious::{Behavior, Coalition};
@@ -64,6 +66,7 @@ enum Family {
     Basic,
     Ingress,
     Balancing,
+    AccountKeys,
 }
 
 struct Scenario {
@@ -107,6 +110,15 @@ pub fn run_ingress_scenario(seed: u64) -> ScenarioResult {
 /// As [`run_scenario`], with two or three nodes per operator, balancers, and slow and dead nodes.
 pub fn run_balancing_scenario(seed: u64) -> ScenarioResult {
     run_with_faults(seed, Family::Balancing)
+}
+
+/// As [`run_scenario`], with a provider, and an owner who checks its account key at every login.
+///
+/// # Panics
+///
+/// Also if that owner loses its key or gets another.
+pub fn run_account_key_scenario(seed: u64) -> ScenarioResult {
+    run_with_faults(seed, Family::AccountKeys)
 }
 
 fn run_with_faults(seed: u64, family: Family) -> ScenarioResult {
@@ -158,6 +170,9 @@ impl Scenario {
             // Together with one stale operator, old versions are a stated limit of the protocol.
             let mut behaviors = Behavior::list_all();
             behaviors.retain(|behavior| *behavior != Behavior::OldVersion);
+            if family == Family::AccountKeys && rng.random_bool(0.5) {
+                behaviors = vec![Behavior::ForgedKeyReport];
+            }
             let first = behaviors.choose(rng).expect("not empty");
             let second = behaviors.choose(rng).filter(|_| rng.random_bool(0.5)).unwrap_or(first);
             operators.into_iter().zip([first.clone(), second.clone()]).collect::<BTreeMap<_, _>>()
@@ -171,7 +186,7 @@ impl Scenario {
             "L = {}, window = {} s, node_counts = {:?}, active_duration = {active_duration:?}",
             config.settings.guess_limit, config.settings.guess_window_s, config.node_counts
         )];
-        let provider = Provider::select(seed, &mut config.settings);
+        let provider = Provider::select(seed, family == Family::AccountKeys, &mut config.settings);
         let account_count = ACCOUNT_COUNT + 1 + usize::from(provider.is_some());
         let simulation = Simulation::with_config(seed, config);
         if !seed.is_multiple_of(3) {
@@ -223,7 +238,10 @@ impl Scenario {
             (family == Family::Balancing).then(|| Box::pin(self.run_balancing())),
         );
         let users = join3(self.run_clients(), self.run_thief(), self.run_provider());
-        join3(fault_loops, users, balancing).await;
+        let key_owner = OptionFuture::from(
+            (family == Family::AccountKeys).then(|| Box::pin(self.run_key_owner())),
+        );
+        let (.., key_owner) = join4(fault_loops, users, balancing, key_owner).await;
         self.simulation.sleep(SETTLING_DURATION).await;
         let names = self.simulation.list_nodes();
         for name in names.iter().filter(|name| !self.malicious_operators.contains(&name.operator)) {
@@ -241,6 +259,9 @@ impl Scenario {
             .sleep(settings.get_guess_window() + 4 * settings.get_context_lifetime())
             .await;
         self.log_in_on_all_subsets().await;
+        if let Some(mut owner) = key_owner {
+            Box::pin(self.check_last_key(&mut owner)).await;
+        }
     }
 
     fn is_active(&self) -> bool {

@@ -29,9 +29,10 @@ pub(super) struct Provider {
 }
 
 impl Provider {
-    /// Returns a provider for a third of the seeds, and lists its key with every action.
-    pub(super) fn select(seed: u64, settings: &mut Settings) -> Option<Self> {
-        (seed % 3 == 2).then(|| {
+    /// Returns a provider if one `is_required` and for a third of the seeds, and lists its key with
+    /// every action.
+    pub(super) fn select(seed: u64, is_required: bool, settings: &mut Settings) -> Option<Self> {
+        (is_required || seed % 3 == 2).then(|| {
             let key = SigningKey::from_seed(&[2; 32]);
             settings.put_registrar(key.get_public_key(), &TicketAction::ALL);
             Self { key, is_malicious: seed % 2 == 1 }
@@ -161,8 +162,18 @@ impl Scenario {
         action: TicketAction,
         clock_offset: Duration,
     ) -> IssuedTicket {
-        let username = Username::parse(&self.workload.format_username(account))
-            .expect("the username is valid");
+        let username = self.workload.format_username(account);
+        self.issue_named_ticket(provider, &username, action, clock_offset)
+    }
+
+    pub(super) fn issue_named_ticket(
+        &self,
+        provider: &Provider,
+        username: &str,
+        action: TicketAction,
+        clock_offset: Duration,
+    ) -> IssuedTicket {
+        let username = Username::parse(username).expect("the username is valid");
         let (cluster, time) = (
             self.simulation.get_cluster(),
             Timestamp(self.workload.get_time_us() / 1000) + clock_offset,

@@ -12,6 +12,7 @@ use splitpass_protocol::account::WriteKind;
 use splitpass_protocol::message::MAX_AUDIENCE_BYTES;
 use splitpass_protocol::store::{Store as _, Table};
 use splitpass_protocol::ticket::Action;
+use splitpass_sim::scenario::{KEY_EVENT_PREFIX, run_account_key_scenario};
 
 use super::*;
 
@@ -325,4 +326,19 @@ fn login_without_the_key_reads_and_sends_no_more_for_an_account_with_one() {
     fixture.block_on(fixture.create_key()).unwrap();
     fixture.advance_time(SECOND);
     assert_eq!(measure_login(), sizes);
+}
+
+#[test]
+fn key_survives_random_scenarios() {
+    // A scenario's futures need nearly all of the default 2 MiB.
+    let builder = std::thread::Builder::new().stack_size(8 << 20);
+    let results = builder.spawn(|| Vec::from_iter((0..4).map(run_account_key_scenario)));
+    let results = results.unwrap().join().unwrap();
+    for (seed, result) in results.iter().enumerate() {
+        assert_eq!(result.report.examples, [], "seed {seed}: {:?}", result.events);
+    }
+    for name in ["Login", "Change ok", "Reset ok"] {
+        let mut events = results.iter().flat_map(|result| &result.events);
+        assert!(events.any(|it| it.ends_with(&format!("{KEY_EVENT_PREFIX}{name}"))), "{name}");
+    }
 }
