@@ -110,6 +110,32 @@ for (const database of DATABASES) {
       });
     }
 
+    it("asks for the factor after a required new password, which ends a pending login", async () => {
+      const user = await createProtectedUser(deployment);
+      const { email, username, app, backupCodes } = user;
+      const agent = await enterPassword(deployment, user);
+      await deployment.runCommand("require-new-password", email);
+      assert.equal(await submitProof(agent, backupCodes[0]), "login_required");
+      const link = await deployment.requestLinkToken("forgot-password", email);
+      const { tickets } = await agent.post("link/claim", link);
+      const client = await deployment.createClient();
+      await client.reset(username, undefined, NEW_PASSWORD, { ticket: tickets.reset });
+      await enterPassword(deployment, { email, password: NEW_PASSWORD }, agent, link);
+      await assertNeedsFactor(agent, app.createCode());
+    });
+
+    it("lets support remove all factors, on record", async () => {
+      const user = await createProtectedUser(deployment);
+      await deployment.runCommand("remove-factors", user.email);
+      await assertHasNoSession(user.agent);
+      assert.deepEqual(await readRows(user.subject), []);
+      assert.ok((await listEvents(user.subject)).includes("factors_reset"));
+      await deployment.waitForMessage(user.email, "A second factor was removed");
+      await deployment.logIn(user, user.agent);
+      const { code } = await user.agent.post("account/factors/start", { kind: "totp" });
+      assert.equal(code, "link_required");
+    });
+
     it("asks for the factor after a reset by the recovery code", async () => {
       const { email, username, recoveryCode, app } = await createProtectedUser(deployment);
       await (await deployment.createClient()).reset(username, recoveryCode, NEW_PASSWORD);

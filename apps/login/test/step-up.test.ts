@@ -133,21 +133,24 @@ for (const database of DATABASES) {
       readStepUp(await agent.authorize({ acr_values: MFA_ACR }));
     });
 
-    it("applies the provider's new minimum to earlier sessions, requests and tokens", async () => {
+    it("applies the provider's new settings, also to earlier sessions, requests and tokens", async () => {
       const { agent, ...user } = await deployment.createConfirmedLogin();
       const [tokens, response] = [await agent.obtainTokens(), await agent.authorize()];
       const otherAgent = new UserAgent(deployment);
       const { url } = await otherAgent.authorize();
-      await deployment.restartInstances({ factors: { minimumAcr: MFA_ACR } });
+      await deployment.restartInstances({ factors: { minimumAcr: MFA_ACR, wrongCodesPerDay: 1 } });
       assert.equal((await agent.refresh(tokens)).error, "invalid_grant");
       assert.equal((await agent.redeem(response)).error, "invalid_grant");
       await deployment.logIn(user, otherAgent);
       readStepUp(await otherAgent.navigate(url));
       readStepUp(await agent.authorize());
-      await addTotp(agent);
+      const { app } = await addTotp(agent);
       assert.equal(readClaims(await agent.refresh(await agent.obtainTokens()))[0], MFA_ACR);
       const id = (await readFactorsPage(agent)).factors[0]?.id ?? "";
       assert.equal((await agent.post("account/factors/remove", { id })).code, "factor_required");
+      await enterPassword(deployment, user, otherAgent);
+      assert.equal(await submitProof(otherAgent, app.createWrongCode()), "wrong_code");
+      assert.equal(await submitProof(otherAgent, app.createCode()), "codes_limited");
     });
   });
 }
