@@ -117,6 +117,9 @@ succeeded at any time, which favours a variant that serves them after the overlo
 So a round trip costs the closed listener 8 to 23% of its goodput, not half. It is still a seventh ahead of the newest-first queue, but here the forwarder's core pays for the kernel's refusals. On separate machines
 packets cost a relay more than its own work. The queue has a sixth fewer, resets no handshake in flight, and recovers twice as fast.
 
-These rows are a prototype's. The shipped queue also accepts at most 32 connections per pass and has a maximum length. It tells a balancer nothing, so it relies on health checks, bounded loads and [the clients' hedging](relay-hedging.md).
+**Wrong guess.** To bound the cost of connections that expire, I then accepted at most 32 per pass. The kernel's queue filled again. In an overload of 20 s that served 277 and 280 logins/s against the closed listener's
+333 and 301, with more packets and no earlier recovery. The limit is gone again. The table's row is a prototype's, from which the shipped queue differs by its maximum length. It has had no run of its own.
+
+The queue tells a balancer nothing, so it relies on health checks, bounded loads and [the clients' hedging](relay-hedging.md).
 
 **The target of 3 s is missed,** and the p99 needed over 10 s. Refused logins return on new connections for 10 s, and before its handshake a relay cannot tell those from new logins.

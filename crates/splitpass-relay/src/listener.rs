@@ -25,9 +25,8 @@ use crate::server::Server;
 const LISTEN_BACKLOG: i32 = 512;
 /// The handshakes that each pass through the run queue begins. Logins in progress so come first.
 const PASS_HANDSHAKE_COUNT: usize = 4;
-/// The connections that each pass accepts, which bounds the CPU time for those that expire. The kernel
-/// drops any further SYN packets.
-const PASS_ACCEPT_COUNT: usize = 8 * PASS_HANDSHAKE_COUNT;
+/// Each pass can empty the kernel's queue, which would otherwise delay new connections behind old ones.
+const PASS_ACCEPT_COUNT: usize = LISTEN_BACKLOG as usize;
 /// A connection that has waited this long shows an overload.
 const BURST_DURATION: Duration = Duration::from_millis(100);
 /// After a third of its default timeout a client takes a request for lost, and opens another connection.
