@@ -2,10 +2,14 @@
 
 #[cfg(feature = "aws-lc")]
 pub(crate) use self::aws_lc::decrypt;
+#[cfg(all(feature = "aws-lc", target_arch = "x86_64"))]
+pub(crate) use self::aws_lc::decrypt_rfc8439;
 #[cfg(feature = "aws-lc")]
 pub(crate) use self::aws_lc::encrypt;
 #[cfg(not(feature = "aws-lc"))]
 pub(crate) use self::rust_crypto::decrypt;
+#[cfg(all(not(feature = "aws-lc"), target_arch = "x86_64"))]
+pub(crate) use self::rust_crypto::decrypt_rfc8439;
 #[cfg(not(feature = "aws-lc"))]
 pub(crate) use self::rust_crypto::encrypt;
 
@@ -35,6 +39,18 @@ mod rust_crypto {
         let cipher = XChaCha20Poly1305::new(key.into());
         cipher.decrypt(nonce.into(), Payload { msg: ciphertext, aad }).ok().map(Zeroizing::new)
     }
+
+    /// ChaCha20-Poly1305, which HPKE uses.
+    #[cfg(all(not(feature = "aws-lc"), target_arch = "x86_64"))]
+    pub(crate) fn decrypt_rfc8439(
+        key: &Key,
+        nonce: &[u8; 12],
+        aad: &[u8],
+        ciphertext: &[u8],
+    ) -> Option<Zeroizing<Vec<u8>>> {
+        let cipher = chacha20poly1305::ChaCha20Poly1305::new(key.into());
+        cipher.decrypt(nonce.into(), Payload { msg: ciphertext, aad }).ok().map(Zeroizing::new)
+    }
 }
 
 #[cfg(feature = "aws-lc")]
@@ -61,7 +77,25 @@ mod aws_lc {
         aad: &[u8],
         ciphertext: &[u8],
     ) -> Option<Zeroizing<Vec<u8>>> {
-        let (cipher, nonce) = derive_cipher(key, nonce);
+        open_ciphertext(derive_cipher(key, nonce), aad, ciphertext)
+    }
+
+    /// ChaCha20-Poly1305, which HPKE uses.
+    #[cfg(target_arch = "x86_64")]
+    pub(crate) fn decrypt_rfc8439(
+        key: &Key,
+        nonce: &[u8; 12],
+        aad: &[u8],
+        ciphertext: &[u8],
+    ) -> Option<Zeroizing<Vec<u8>>> {
+        open_ciphertext(create_cipher(key, *nonce), aad, ciphertext)
+    }
+
+    fn open_ciphertext(
+        (cipher, nonce): (LessSafeKey, aead::Nonce),
+        aad: &[u8],
+        ciphertext: &[u8],
+    ) -> Option<Zeroizing<Vec<u8>>> {
         let mut bytes = Zeroizing::new(ciphertext.to_vec());
         let length = cipher.open_in_place(nonce, Aad::from(aad), &mut bytes).ok()?.len();
         bytes.truncate(length);
@@ -72,9 +106,12 @@ mod aws_lc {
     fn derive_cipher(key: &Key, nonce: &Nonce) -> (LessSafeKey, aead::Nonce) {
         let subkey = hchacha::<R20>(key.into(), get_array::<16>(nonce, 0).into());
         let subkey = Zeroizing::new(<[u8; 32]>::from(subkey));
-        let key = UnboundKey::new(&CHACHA20_POLY1305, &*subkey).expect("the subkey has 32 bytes");
-        let nonce = aead::Nonce::assume_unique_for_key(concatenate(&[&[0; 4], &nonce[16..]]));
-        (LessSafeKey::new(key), nonce)
+        create_cipher(&subkey, concatenate(&[&[0; 4], &nonce[16..]]))
+    }
+
+    fn create_cipher(key: &Key, nonce: [u8; 12]) -> (LessSafeKey, aead::Nonce) {
+        let key = UnboundKey::new(&CHACHA20_POLY1305, key).expect("the key has 32 bytes");
+        (LessSafeKey::new(key), aead::Nonce::assume_unique_for_key(nonce))
     }
 }
 

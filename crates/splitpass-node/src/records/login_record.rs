@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use splitpass_crypto::{Digest, PublicSigningKey, Share, SymmetricKey, compute_digest};
+use splitpass_crypto::{Digest, PublicSigningKey, Share, SymmetricKey, compute_digests};
 use splitpass_protocol::account::{Credential, CredentialHeader};
 use splitpass_protocol::cluster::{Cluster, KeyPolicy, OperatorKeys};
 use splitpass_protocol::context::build_share_context;
@@ -179,14 +179,15 @@ pub(crate) fn reencrypt_shares(
     for (key_epoch, (jobs, outputs)) in batches {
         let key = keys.get_sealing_key(key_epoch);
         let mut shares = key.into_iter().flat_map(|key| key.open_shares(&jobs));
-        for ((context, sealed_share), (index, digest)) in jobs.iter().zip(outputs) {
+        // The context and the sealed share determine the plaintext, so equal nonces have equal inputs.
+        let nonce_inputs = jobs.iter().map(|(context, sealed_share)| {
+            [&b"splitpass/1/share-nonce\0"[..], &sealed_share.0, context].concat()
+        });
+        let hashes = compute_digests(&Vec::from_iter(nonce_inputs));
+        for (hash, (index, digest)) in hashes.iter().zip(outputs) {
             opened[index].credential_digest = digest;
             opened[index].share = match shares.next() {
                 Some(Ok(share)) => {
-                    // The context and the sealed share determine the plaintext, so equal nonces have
-                    // equal inputs.
-                    let hash =
-                        compute_digest("splitpass/1/share-nonce", &[&sealed_share.0, context]);
                     let nonce = std::array::from_fn(|offset| hash.0[offset]);
                     let account = credentials[index].0;
                     LocalShare::Held(EncryptedShare::encrypt(

@@ -48,7 +48,8 @@ pub(super) fn seal_all<const N: usize>(
     let senders = set_up_senders(&senders, rng);
     std::array::from_fn(|index| {
         let (job, (encapsulated_key, schedule)) = (&jobs[index], senders[index].as_ref()?);
-        let (cipher, nonce) = schedule.derive_cipher();
+        let (key, nonce) = schedule.derive_message_key();
+        let cipher = ChaCha20Poly1305::new((&*key).into());
         let payload = Payload { msg: job.plaintext, aad: job.associated_data };
         Some([&encapsulated_key.0[..], &cipher.encrypt(&nonce.into(), payload).ok()?].concat())
     })
@@ -58,9 +59,8 @@ pub(super) fn seal_all<const N: usize>(
 pub(super) fn open_all(key: &SealingKey, jobs: &[OpenJob<'_>]) -> Vec<Option<Zeroizing<Vec<u8>>>> {
     let schedules = set_up_receivers(jobs.iter().map(|job| (key, job.encapsulated_key, job.info)));
     let plaintexts = jobs.iter().zip(&schedules).map(|(job, schedule)| {
-        let (cipher, nonce) = schedule.as_ref()?.derive_cipher();
-        let payload = Payload { msg: job.ciphertext, aad: job.associated_data };
-        cipher.decrypt(&nonce.into(), payload).ok().map(Zeroizing::new)
+        let (key, nonce) = schedule.as_ref()?.derive_message_key();
+        crate::aead::decrypt_rfc8439(&key, &nonce, job.associated_data, job.ciphertext)
     });
     plaintexts.collect()
 }
@@ -154,12 +154,12 @@ impl KeySchedule {
         })
     }
 
-    /// Returns the cipher and the nonce of the first message.
-    fn derive_cipher(&self) -> (ChaCha20Poly1305, [u8; 12]) {
+    /// Returns the key and the nonce of the first message.
+    fn derive_message_key(&self) -> (Zeroizing<[u8; 32]>, [u8; 12]) {
         let secret = HmacKey::new(&*self.secret);
         let key = secret.expand(SCHEDULE_PREFIX, "key", &self.context, 32);
         let nonce = secret.expand(SCHEDULE_PREFIX, "base_nonce", &self.context, 12);
-        (ChaCha20Poly1305::new((&*key).into()), *get_array(&*nonce, 0))
+        (key, *get_array(&*nonce, 0))
     }
 
     fn export_keys(&self) -> ChannelKeys {
