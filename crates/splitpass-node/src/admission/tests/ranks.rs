@@ -247,14 +247,15 @@ fn many_retries_compete_only_while_first_requests_alone_overload_the_node() {
 
 #[test]
 fn session_checks_get_only_the_capacity_that_first_requests_and_their_retries_leave() {
-    let mut worker = Worker::new(0);
-    let submit_jobs = |worker: &mut Worker| {
+    let (mut worker, mut retry_tags) = (Worker::new(0), 0..);
+    let mut submit_jobs = |worker: &mut Worker| {
         worker.submit_starts(CAPACITY * 3 / 4);
-        worker.submit_requests(1, 1, ORIGIN);
+        let tag = retry_tags.next().unwrap();
+        worker.submit_packet(tag, &worker.build_packet(tag, 1), ORIGIN, Duration::ZERO);
         worker.submit_requests(CAPACITY, MIN_POOLED_COUNTER, ORIGIN);
     };
-    worker.run_passes(1000, submit_jobs);
-    worker.run_passes(1000, submit_jobs);
-    assert_eq!(worker.count_served(Level::Retry), 250);
+    worker.run_passes(1000, &mut submit_jobs);
+    worker.run_passes(1000, &mut submit_jobs);
+    assert_eq!(worker.list_tags(Result::is_ok).range(250..500).count(), 250);
     assert_eq!(worker.count_served(Level::Pooled), 250 * (CAPACITY / 4 - 1));
 }
