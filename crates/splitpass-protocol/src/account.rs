@@ -7,12 +7,13 @@ use splitpass_crypto::{Digest, OpaqueRecord, PublicSigningKey, SealedShare, Wrap
 
 use crate::account_key::KeyUpdate;
 use crate::cluster::Cluster;
-use crate::encoding::hash_with_domain;
+use crate::encoding::{encode_with_domain, hash_with_domain};
 use crate::ticket::Action;
 use crate::{AccountId, OPERATOR_COUNT, Subject};
 
 /// The number of the variant [`WriteValue::WithKey`].
 const WITH_KEY_TAG: u8 = 8;
+const CREDENTIAL_DOMAIN: &str = "splitpass/1/credential";
 
 /// The part of a credential that is the same for all operators.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -204,7 +205,13 @@ impl WriteIntent {
 impl CredentialHeader {
     /// Returns the credential digest.
     pub fn compute_digest(&self) -> Digest {
-        hash_with_domain("splitpass/1/credential", self)
+        hash_with_domain(CREDENTIAL_DOMAIN, self)
+    }
+
+    /// Equals [`Self::compute_digest`] for each of `headers`, but is faster.
+    pub fn compute_digests<'a>(headers: impl Iterator<Item = &'a Self>) -> Vec<Digest> {
+        let inputs = headers.map(|header| encode_with_domain(CREDENTIAL_DOMAIN, header));
+        splitpass_crypto::compute_digests(&Vec::from_iter(inputs))
     }
 }
 

@@ -64,12 +64,22 @@ pub struct Partition(pub u16);
 pub struct NodeId(pub u16);
 
 impl AccountId {
+    const DOMAIN: &str = "splitpass/1/account";
+
     /// Hashes `normalized_username`, which must already be in UsernameCaseMapped form.
     pub fn derive(cluster_id: &ClusterId, normalized_username: &str) -> Self {
-        Self(
-            compute_digest("splitpass/1/account", &[&cluster_id.0, normalized_username.as_bytes()])
-                .0,
-        )
+        Self(compute_digest(Self::DOMAIN, &[&cluster_id.0, normalized_username.as_bytes()]).0)
+    }
+
+    /// Equals [`Self::derive`] for each of `normalized_usernames`, but is faster.
+    pub fn derive_all(
+        cluster_id: &ClusterId,
+        normalized_usernames: impl Iterator<Item = String>,
+    ) -> Vec<Self> {
+        let inputs = normalized_usernames
+            .map(|it| [Self::DOMAIN.as_bytes(), &[0], &cluster_id.0, it.as_bytes()].concat());
+        let digests = splitpass_crypto::compute_digests(&Vec::from_iter(inputs));
+        digests.into_iter().map(|digest| Self(digest.0)).collect()
     }
 
     /// Returns the partition. Partitions ascend with the identifier's first two bytes.

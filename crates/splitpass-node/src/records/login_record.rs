@@ -163,9 +163,11 @@ pub(crate) fn reencrypt_shares(
 ) -> Vec<OpenedCredential> {
     let (operator, offset) = (keys.get_operator(), keys.get_operator().to_offset());
     let mut batches = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
-    for (index, (account, credential)) in credentials.iter().enumerate() {
-        let Some(Credential { header, sealed_shares, .. }) = credential else { continue };
-        let digest = header.compute_digest();
+    let present = (credentials.iter().enumerate())
+        .filter_map(|(index, (account, credential))| Some((index, *account, (*credential)?)));
+    let digests = CredentialHeader::compute_digests(present.clone().map(|it| &it.2.header));
+    for ((index, account, Credential { header, sealed_shares, .. }), digest) in present.zip(digests)
+    {
         let (jobs, outputs) = batches.entry(header.key_epochs[offset]).or_default();
         jobs.push((
             build_share_context(cluster.get_id(), account, operator, &digest),

@@ -53,6 +53,8 @@ const PLACEHOLDER_SIGNATURES: [OperatorSignature; THRESHOLD] = [OperatorSignatur
 }; THRESHOLD];
 /// The accounts about which one round of requests asks whether the nodes hold them.
 const SEGMENT_LENGTH: usize = 32 * repair::MAX_RECORDS_PER_MESSAGE;
+/// The usernames that are hashed together.
+const HASH_CHUNK_LENGTH: u64 = 64;
 const BUCKET_COUNT: u64 = 1 << 16;
 /// How long a node that fails or is not ready is retried.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -95,7 +97,7 @@ pub(super) async fn offer_shard(
     shard: Shard,
 ) -> Result<Progress> {
     let buckets = shard.split_range(0..BUCKET_COUNT);
-    let entries = list_entries(&cluster, &accounts, 0..account_count, &buckets);
+    let entries = list_entries(&cluster, &accounts, account_count, &buckets);
     offer_entries(cluster, directory, accounts, entries, false).await
 }
 
@@ -106,19 +108,26 @@ pub(crate) async fn offer_new_accounts(
     accounts: AccountSet,
     account_count: u64,
 ) -> Result<()> {
-    let entries = list_entries(&cluster, &accounts, 0..account_count, &(0..BUCKET_COUNT));
+    let entries = list_entries(&cluster, &accounts, account_count, &(0..BUCKET_COUNT));
     offer_entries(cluster, directory, accounts, entries, true).await.map(drop)
 }
 
-/// Returns those of `indices` whose accounts are in `buckets`, by ascending account.
+/// Returns those of the first `account_count` accounts that are in `buckets`, in ascending order.
 fn list_entries(
     cluster: &Cluster,
     accounts: &AccountSet,
-    indices: Range<u64>,
+    account_count: u64,
     buckets: &Range<u64>,
 ) -> Vec<Entry> {
-    let mut entries: Vec<Entry> = (indices.into_par_iter())
-        .map(|index| (AccountId::derive(cluster.get_id(), &accounts.build_username(index)), index))
+    let derive_chunk = |chunk_index: u64| {
+        let start = chunk_index * HASH_CHUNK_LENGTH;
+        let indices = start..account_count.min(start + HASH_CHUNK_LENGTH);
+        let usernames = indices.clone().map(|index| accounts.build_username(index));
+        AccountId::derive_all(cluster.get_id(), usernames).into_iter().zip(indices)
+    };
+    let mut entries: Vec<Entry> = (0..account_count.div_ceil(HASH_CHUNK_LENGTH))
+        .into_par_iter()
+        .flat_map_iter(derive_chunk)
         .filter(|(account, _)| buckets.contains(&get_bucket(account).into()))
         .collect();
     entries.par_sort_unstable();
