@@ -58,3 +58,22 @@ commits; on other AVX2 machines it had spent 135. At full size the slowest node 
 So dealing is still one account at a time. With IFMA it takes 215 us: inversions and square roots 25, the two variable-base sums 32, five X25519 ladders 22, two public keys 30,
 fixed-base products 15, hashes 30 and Argon2id 13. Batches across accounts would save an estimated 80, and need batched forms of `Dealer::new`, `seal_shares` and the public keys.
 The scrub's pass after a preload is unchanged. It took 0.02 to 0.04 cores.
+
+## A slow node sets the time
+
+A preload of 20 million accounts on three nodes of 4 vCPUs per operator took 225 to 283 s. The generators used 3 of their 8 cores. Each range had a node that lost 1.1 to 1.6 cores
+to steal and had 0.3 to 0.4 idle, while most others had over 1.5 idle. A node spent 45 to 70 us per account, and its network 11. **So the target of 180 s is still missed,** and batched dealing, which I
+had planned, would have gained nothing.
+
+| Change | Its own gain |
+|---|---|
+| Each operator takes a stream's offers at its own pace, from a buffer of 1.3 GB | Not shown. It helps only if the slow node changes. With a different node starved every 3 s, 150,000 accounts took 27.6, 39.1 and 22.4 s before, and 27.9, 24.9 and 22.2 s after. Five nodes shared two cores, which probably bound both. |
+| AWS-LC opens the shares, and the nonces are hashed in lanes | In those runs a node took 49, 52 and 48 us per account before, and 45, 42 and 46 after. |
+| The credentials' digests in lanes | 2% by the profile; not timed |
+| The usernames are hashed in lanes | 40 million took a generator 20.9 s of CPU before its first offer, and 12.6 s after, in one run each. |
+| A generator signs an offer's certificates in one batch | Not timed alone |
+
+Of a node's remaining time, the X25519 ladder is a fifth, copies a tenth, checkpoints 9% and the audit log 7%.
+
+**Pages are nearly full.** Of 200,000 accounts, the records had four rows in 99% of their leaves, and the login rows 6.4 where seven fit. That is 1.73 KB per account, and
+perfect packing would save 3%. Less needs smaller rows, and so a new format.

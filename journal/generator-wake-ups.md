@@ -22,14 +22,15 @@ A login of the mix took 21 context switches, because every packet and every time
 
 ## Options
 
-One run of 8 s each, with five cores for the generator.
+Alternating runs of 8 s, with five cores for the generator. The last row's third run was cut off by a time limit.
 
-| Version | us per login | Context switches |
-|---|---|---|
-| Before | 3,275 | 21.6 |
-| Boxed futures, and no timer for a datagram without an emulated delay | 3,124 | 20.5 |
-| Also `poll_interval_us = 1000` | 2,930 | 9.6 |
-| 2500 | 2,786 | 4.4 |
+| Version | us per login | Context switches per login | The lag's p99, ms |
+|---|---|---|---|
+| Before | 3,360, 3,361, 3,355 | 21, 20, 15 | 1 |
+| Boxed futures, and no timer for a datagram without an emulated delay | 3,251, 3,244, 3,218 | 18, 17, 21 | 1 |
+| Also `poll_interval_us = 2000` | 2,838, 2,814 | 5.4, 3.7 | 5 |
+
+In single earlier runs, an interval of 1,000 us gave 2,930 against 3,124, and huge pages a further 3%. Those stay off, for [their stalls](node-cpu.md).
 
 `poll_interval_us` makes a thread that has run out of tasks sleep before it parks. Tokio counts it as searching meanwhile, and so wakes no other. A busy thread never sleeps,
 so the capacity is unchanged. The servers get the same requests on the same connections, and every result is verified as before.

@@ -34,3 +34,18 @@ and a host waits for its own. The rehearsal had waited for all hosts between run
 Fifteen hosts in network namespaces on four busy cores: two nodes per operator, three generators and two relays, with 40,000 accounts. A run took 5 s more than
 its workload. Starving two nodes of one range raised that range's p50 from 7 to 44 ms and left the other at 8. A host's record of 15 s had 5 to 12 KB.
 The recorder first searched all processes for its children, which took 1.2% of a core. It now gets their identifiers.
+
+## Hundreds of hosts
+
+| Problem | Change |
+|---|---|
+| Registering 650,000 changing accounts overloaded the nodes, and failed. | `run` certifies them as the bulk preload does. Without the keys or a node, registrations have a congestion window and a backoff. |
+| A generator's record of 110 s had 148 KB. | Histograms are runs of counts, series are differences, and nine in ten samples before the workload are dropped. 40 s with two ranges now take 15.5 KB, and a node's under 10. |
+| The coordinator held up to three descriptors per host, under a limit of 1,024. | It holds one, and raises the limit. |
+| A lost machine would have cost the preload's timeout of a day, and 300 s after a workload. | TCP keepalives notice it within 45 s. That was not tested. |
+| A first packet to a host can wait for seconds in a large tunnelled network. | Every generator and relay probes all its servers just before the workload. |
+| Typos that wait 10 s in a pause would exhaust a generator's 3,987 permits. | A relayed operation counts two descriptors instead of five, and checks have permits of their own. |
+| 1,550 connections a second to three relays leave more sockets in `TIME_WAIT` than there are ports, by calculation. | A warning names `tcp_tw_reuse`. Closing with a reset would spare the relay packets that browsers send. |
+
+One rehearsal had 350 hosts in three network namespaces on eight cores: 150 nodes, 100 relays and 100 generators, with the flash crowd at 200 logins/s, its pause and ten killed relays. Every host
+ran to the end, preparation took 6.6 s, and `table` 0.3 s. All logins succeeded. The cores were saturated, so its latencies mean nothing.

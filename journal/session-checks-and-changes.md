@@ -70,3 +70,32 @@ Neither kind of batching was built. At the peak a node has 83 changes a second, 
 A batch would need a delay on every step of Paxos, for at most those 12%.
 
 **Wrong at first.** The generator changes each password back after a run, so my first figures counted two writes as one.
+
+## Checks in an overload
+
+In a tenth of the flash crowd, a range with one paused operator and one slow node failed 1.3% of its logins. Without checks the same pause served every login. Checks arrive at their
+own rate, and each sent copies and retries to all five operators for 10 s. Stuck checks also emptied the pool of channels, so new ones cost key exchanges and ranked as first requests.
+The others ranked as retries, and so took the capacity on which shed logins and typos depend.
+
+| Change | Its own gain |
+|---|---|
+| A window for each client and set of nodes, which halves with each check that takes over 1 s | In the simulator, 1,000 checks without a quorum sent one operator 8,425 requests, and now send fewer than 2,000. |
+| No copies while another check of those nodes is in progress | Not measured alone |
+| A node ranks requests with a counter of 32 or more after retries | In the test of admission, 250 of 250 retries are served, where 63 were. |
+
+Real processes, three alternating runs of 16 s on a busy machine: 500 logins/s of the flash crowd's mix and 1,000 checks/s, with one operator paused and two nodes running 15% of the time.
+
+| | Before | After |
+|---|---|---|
+| Logins that succeeded, % | 84.9, 96.9, 94.9 | 99.2, 99.7, 99.8 |
+| Checks that succeeded, % | 91.7, 93.1, 93.4 | 77.9, 79.3, 93.6 |
+| A check's median, s | 1.7, 0.3, 0.7 | 5.3, 4.9, 3.4 |
+| Datagrams and HTTP requests per check, in the first run | 12.2 and 1.26 | 4.1 and 0.06 |
+
+**Checks pay for it.** A verifier whose lease has ended needs a check for a login too. A client whose checks all take over 1 s begins only four a second for each set of nodes.
+
+| Not built | Why not |
+|---|---|
+| Growing the window for late successes too | Nearly all checks succeed within 10 s even in such an overload, so it would never close. |
+| Giving each verifier a narrow range of accounts | A provider's servers get requests from any user. |
+| A signer verifies only its own signature, and the other two operators all three | It would save two thirds of a signer's curve arithmetic. But one stolen key, even a retired one, could then probe every account at that operator. |
