@@ -29,6 +29,15 @@ Four relays stood behind the generator's balancer and a `tun` forwarder, 45 ms f
 
 The p99.9 is one login, most likely one whose SYN was lost and repeated after 1 s. In the simulator a paused or slow relay costs 500 ms in either round.
 
+On quiet cores, at 600 logins/s and 25% typos for 12 s, one of the four relays was paused for 1 s and later killed. Another ran for only 5% of the last 8 s. The clients alternated, and every login succeeded:
+
+| Client | Logins: p99, ms | p99.9 | Typos: p99 | Connections per operation |
+|---|---|---|---|---|
+| Before | 1,526; 1,526 | 1,652; 1,685 | 1,652; 1,588 | 1.15; 1.15 |
+| **Hedged** | 1,156; 1,180 | 1,227; 1,718 | 1,252; 1,355 | 1.11; 1.14 |
+
+A hedged login takes 500 ms more than the median's 578. So the p99 stays within 1 s only if under 1% of the logins meet a faulty relay, and here half of the relays were faulty.
+
 **Hedging does not lower a p99 that loss sets.** Twelve segments are on a login's critical path, so 2.4% of the logins lose one, and repairing it takes 200 to 300 ms. A hedge needs longer. At a round trip of 80 ms that puts
 them over 1 s. `TCP_RTO_MIN_US` at the relay was not tried: a new connection's timeout is three round trips anyway, which at 80 ms saves 40 ms of one segment's repair.
 
