@@ -22,6 +22,7 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 /// Returns once the client has the documents of three operators, and the others had time to reply.
 pub(super) async fn fetch_documents(operation: Operation) -> Result<(), ClientError> {
     let mut exchange = Exchange::new(operation);
+    exchange.needs_placements = true;
     // A status has the document's digest, and only an unknown digest starts a download.
     let request = encode(&Request::GetStatus);
     exchange.operation.get_operators().iter().for_each(|it| exchange.send(it, &request));

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use splitpass_protocol::account::WriteKind;
+use splitpass_protocol::cluster::Cluster;
 use splitpass_protocol::encoding::encode;
 use splitpass_protocol::message::{Refusal, Request, Response, WriteHalf};
 use splitpass_protocol::subsets::OperatorSet;
@@ -23,12 +24,17 @@ use super::error::sanitize_text;
 use super::operation::{Failure, Operation};
 use super::{Carrier, ClientError, PlatformFuture};
 
+/// A phase that has no result after this long may be waiting for a node that has lost the partition.
+const STALL_DURATION: Duration = Duration::from_millis(400);
+
 /// One phase of an [`Operation`].
 pub(super) struct Exchange {
     pub operation: Operation,
     pub driver: Driver,
     /// Whether each operator has sent its `cluster.json` under a seal.
     pub has_sent_document: [bool; OPERATOR_COUNT],
+    /// Whether it fetches a document that differs only in its placements. See [`Self::is_update_due`].
+    pub needs_placements: bool,
     /// Of each request that [`Self::send`] took.
     ids: Vec<(OperatorIndex, Option<RequestId>)>,
     /// When it took them.
@@ -60,6 +66,7 @@ impl Exchange {
             driver: Driver::new(&operation, operation.get_operators()),
             operation,
             has_sent_document: Default::default(),
+            needs_placements: false,
             ids: Vec::new(),
             send_times: Vec::new(),
             replies: VecDeque::new(),
@@ -109,10 +116,29 @@ impl Exchange {
     /// Fetches the `cluster.json` of `operator` if it differs and was not requested recently.
     pub fn request_cluster_update(&mut self, operator: OperatorIndex) {
         let operation = &self.operation;
-        if operation.has_cluster_update(operator) {
+        if operation.has_cluster_update(operator) && self.is_update_due(operator) {
             let target = (operator, operation.get_owner(operator).id);
             self.driver.queue_download(operation, target, DownloadKind::Sealed);
         }
+    }
+
+    /// A previous owner forwards requests, so a client that logs in once needs a placement only if it stalls.
+    /// While balancers run, most logins would otherwise download one from three operators.
+    fn is_update_due(&self, operator: OperatorIndex) -> bool {
+        let shared = &self.operation.client.shared;
+        let has_same_chains =
+            |digest| Cluster::have_same_chains(&digest, shared.get_cluster().get_digest());
+        self.needs_placements
+            || !self.operation.get_cluster_digest(operator).is_some_and(has_same_chains)
+            || shared.is_placement_overdue()
+    }
+
+    /// Returns when a phase that is still blocked fetches the unknown placements.
+    fn compute_placement_time(&self) -> Duration {
+        let is_deferred = || !self.operation.list_updated_operators().is_empty();
+        let start_time =
+            self.send_times.first().filter(|_| !self.needs_placements && is_deferred());
+        start_time.map_or(Duration::MAX, |time| *time + STALL_DURATION)
     }
 
     /// Returns the next reply or timer event. Replies take precedence.
@@ -131,8 +157,17 @@ impl Exchange {
             driver.scheduler.poll_retry_timeout().max(page_deadline).min(deadline)
         };
         let get_wake_time = |driver: &Driver| get_timer(driver).min(wake_time);
-        if let Some(reply) = self.receive_reply(Mode::Blocked, &get_wake_time).await {
-            return Some(Event::Reply(reply));
+        loop {
+            let placement_time = self.compute_placement_time();
+            let get_time = |driver: &Driver| get_wake_time(driver).min(placement_time);
+            if let Some(reply) = self.receive_reply(Mode::Blocked, &get_time).await {
+                return Some(Event::Reply(reply));
+            } else if self.get_time() < placement_time {
+                break;
+            }
+            self.needs_placements = true;
+            let updated = self.operation.list_updated_operators();
+            updated.iter().for_each(|operator| self.request_cluster_update(operator));
         }
         let (now, [random]) =
             (self.get_time(), self.operation.client.shared.platform.generate_bytes());

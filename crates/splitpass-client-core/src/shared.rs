@@ -16,6 +16,8 @@ use super::documents::{ClusterView, Documents};
 
 /// The shortest time between two requests for one operator's `cluster.json`, whatever it claims.
 const CLUSTER_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
+/// A client that is still in use this long after it first saw an unknown placement fetches them from then on.
+const PLACEMENT_DELAY: Duration = Duration::from_secs(5);
 /// The most credentials that one client refreshes at a time.
 const MAX_REFRESH_COUNT: usize = 16;
 
@@ -40,6 +42,8 @@ struct State {
     /// The adopted document at the last request. An adoption, which takes three operators, ends
     /// the intervals, because a rotation's next update may follow at once.
     update_digest: Option<Digest>,
+    /// When a reply first named a document that differs only in its placements.
+    placement_time: Option<Duration>,
     relay_seed: Option<u16>,
     refreshing_accounts: Vec<AccountId>,
     #[cfg(not(target_arch = "wasm32"))]
@@ -117,6 +121,12 @@ impl Shared {
     /// Returns whether the client has the document that `operator` names by `digest`.
     pub fn has_document(&self, operator: OperatorIndex, digest: &Digest) -> bool {
         self.documents.read().is_known(operator, digest)
+    }
+
+    /// Returns whether the first call was [`PLACEMENT_DELAY`] ago.
+    pub fn is_placement_overdue(&self) -> bool {
+        let now = self.platform.get_monotonic_time();
+        now >= *self.state.lock().placement_time.get_or_insert(now) + PLACEMENT_DELAY
     }
 
     /// Returns `None` if the last download from `operator` began within [`CLUSTER_UPDATE_INTERVAL`],

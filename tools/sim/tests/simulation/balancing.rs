@@ -181,6 +181,31 @@ fn three_operators_serve_if_all_five_networks_split_as_their_moves_begin() {
     }
 }
 
+#[test]
+fn a_client_downloads_a_placement_only_if_it_stays_in_use_or_needs_it() {
+    let fixture = Fixture::new(10);
+    let simulation = &fixture.simulation;
+    let has_placement = |client: &Client| {
+        client.get_cluster().get_operator(get_operator(1)).get_placement().is_some()
+    };
+    fixture.publish_moves(&[1]);
+    simulation.block_on(async {
+        fixture.wait_until(10 * SECOND, || fixture.is_served_by(1, 2)).await;
+        let client = create_client(simulation, &[1, 2, 3]);
+        for expected in [false, true] {
+            assert_eq!(fixture.log_in(&client, PASSWORD).await, "ok");
+            simulation.sleep(6 * SECOND).await;
+            assert_eq!(has_placement(&client), expected);
+        }
+        simulation.pause(get_name(1));
+        let (client, start) =
+            (create_client(simulation, &[1, 2, 3]), simulation.scheduler.get_elapsed_time());
+        assert_eq!(fixture.log_in(&client, PASSWORD).await, "ok");
+        let duration = simulation.scheduler.get_elapsed_time() - start;
+        assert!(duration < 3 * SECOND, "{duration:?}");
+    });
+}
+
 /// The destination has none of the partition, and so none of the peers' claims to it.
 #[test]
 fn a_partition_moves_after_two_other_operators_have_moved_it() {
