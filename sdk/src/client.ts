@@ -4,6 +4,7 @@ import type { Operation } from "./generated/splitpass.js";
 import { createRuntime, type Environment, type Runtime } from "./runtime.js";
 import { limitDuration } from "./timeout.js";
 import type {
+  AccountKeySession,
   Challenge,
   ClientOptions,
   DeviceStorage,
@@ -72,27 +73,31 @@ export abstract class BaseClient {
 
   /** Registers a free username. Until `confirmRecoveryCode`, a repetition returns the same code. */
   register(username: string, password: string, options?: TicketOptions): Promise<RecoveryReceipt> {
-    return this.#runOperation(username, options, (ticket) =>
-      this.#runtime.core.register(username, checkText("password", password), ticket),
-    );
+    return this.#register(username, password, options, false);
+  }
+
+  /** As `register`, for an account with a key. Three operators must have enabled account keys. */
+  registerWithAccountKey(
+    username: string,
+    password: string,
+    options?: TicketOptions,
+  ): Promise<RecoveryReceipt> {
+    return this.#register(username, password, options, true);
   }
 
   /** Logs in through the first three operators that agree. */
-  async login(username: string, password: string, options?: LoginOptions): Promise<Session> {
-    const challenge = options?.challenge ?? undefined;
-    const session = await this.#runOperation<Session>(username, options, (ticket) =>
-      this.#runtime.core.login(
-        username,
-        checkText("password", password),
-        checkOptionalText("recoveryCode", options?.recoveryCode),
-        selectAudience(options?.audience ?? this.#audience, challenge),
-        challenge === undefined ? undefined : checkText("challenge.nonce", challenge.nonce),
-        challenge === undefined ? undefined : checkText("challenge.publicKey", challenge.publicKey),
-        ticket,
-      ),
-    );
-    // An application that serializes the session must not send the code with it.
-    return Object.defineProperty(session, "recoveryCode", { enumerable: false });
+  login(username: string, password: string, options?: LoginOptions): Promise<Session> {
+    return this.#logIn(username, password, options, false);
+  }
+
+  /** As `login`, and also returns the account's key for the audience. */
+  async loginWithAccountKey(
+    username: string,
+    password: string,
+    options?: LoginOptions,
+  ): Promise<AccountKeySession> {
+    const session = await this.#logIn<AccountKeySession>(username, password, options, true);
+    return Object.defineProperty(session, "accountKey", { enumerable: false });
   }
 
   /** Replaces the password. The recovery code stays valid. */
@@ -139,13 +144,29 @@ export abstract class BaseClient {
     password: string,
     options: TicketOptions,
   ): Promise<RecoveryReceipt> {
-    return this.#runOperation(username, options, (ticket) =>
-      this.#runtime.core.replaceRecoveryCode(
-        username,
-        checkText("password", password),
-        checkText("ticket", ticket),
-      ),
-    );
+    return this.#replaceCode(username, password, options, false);
+  }
+
+  /** As `replaceRecoveryCode`, and also gives the account a key unless it has one. */
+  createAccountKey(
+    username: string,
+    password: string,
+    options: TicketOptions,
+  ): Promise<RecoveryReceipt> {
+    return this.#replaceCode(username, password, options, true);
+  }
+
+  /**
+   * As `replaceRecoveryCode`, and also replaces the key `keyId`, unless it is the previous one already.
+   * Only one previous key is kept, so re-encrypt the data of all audiences before the next rotation.
+   */
+  async rotateAccountKey(
+    username: string,
+    password: string,
+    keyId: string,
+    options: TicketOptions,
+  ): Promise<RecoveryReceipt> {
+    return this.#replaceCode(username, password, options, false, checkText("keyId", keyId));
   }
 
   /**
@@ -198,6 +219,58 @@ export abstract class BaseClient {
   revokeTickets(username: string, options: TicketOptions): Promise<void> {
     return this.#runOperation(username, options, (ticket) =>
       this.#runtime.core.revokeTickets(username, checkText("ticket", ticket)),
+    );
+  }
+
+  #register(
+    username: string,
+    password: string,
+    options: TicketOptions | undefined,
+    createsKey: boolean,
+  ): Promise<RecoveryReceipt> {
+    return this.#runOperation(username, options, (ticket) =>
+      this.#runtime.core.register(username, checkText("password", password), ticket, createsKey),
+    );
+  }
+
+  async #logIn<T extends Session>(
+    username: string,
+    password: string,
+    options: LoginOptions | undefined,
+    returnsKey: boolean,
+  ): Promise<T> {
+    const challenge = options?.challenge ?? undefined;
+    const session = await this.#runOperation<T>(username, options, (ticket) =>
+      this.#runtime.core.login(
+        username,
+        checkText("password", password),
+        checkOptionalText("recoveryCode", options?.recoveryCode),
+        selectAudience(options?.audience ?? this.#audience, challenge),
+        challenge === undefined ? undefined : checkText("challenge.nonce", challenge.nonce),
+        challenge === undefined ? undefined : checkText("challenge.publicKey", challenge.publicKey),
+        ticket,
+        returnsKey,
+      ),
+    );
+    // An application that serializes the session must not send the code with it.
+    return Object.defineProperty(session, "recoveryCode", { enumerable: false });
+  }
+
+  #replaceCode(
+    username: string,
+    password: string,
+    options: TicketOptions,
+    createsKey: boolean,
+    rotatedKeyId?: string,
+  ): Promise<RecoveryReceipt> {
+    return this.#runOperation(username, options, (ticket) =>
+      this.#runtime.core.replaceRecoveryCode(
+        username,
+        checkText("password", password),
+        checkText("ticket", ticket),
+        createsKey,
+        rotatedKeyId,
+      ),
     );
   }
 

@@ -26,7 +26,9 @@ export type ErrorSubcode =
   | "invalid_ticket"
   | "registrar_limited"
   | "storage_failed"
-  | "username_taken";
+  | "username_taken"
+  | "unreadable_account_key"
+  | "wrong_account_key_id";
 
 /** The failure of any operation. Its message contains no secret. */
 export class SplitpassError extends Error {

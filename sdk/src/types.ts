@@ -136,6 +136,29 @@ export interface Session {
   recoveryCode?: string;
 }
 
+export interface AccountKeySession extends Session {
+  /** Not enumerable. */
+  accountKey: AccountKeyStatus;
+}
+
+export type AccountKeyStatus =
+  /** `previous` is the key that the last rotation has replaced. */
+  | { status: "available"; current: AccountKey; previous?: AccountKey }
+  /** The account has had no key since its registration. */
+  | { status: "absent" }
+  /** A reset without the recovery code has destroyed the key. */
+  | { status: "destroyed"; keyId: string }
+  /** The password does not decrypt the key. A reset by the recovery code restores it. */
+  | { status: "unreadable"; keyId: string };
+
+/** A key for one account and audience, which outlasts changes and resets by recovery code. */
+export interface AccountKey {
+  /** 32 bytes. Never send them. */
+  key: Uint8Array<ArrayBuffer>;
+  /** In hexadecimal, and not secret. Pin it: use no other key without the user's consent. */
+  keyId: string;
+}
+
 /** A write that three operators have stored. */
 export interface WriteReceipt {
   version: number;

@@ -70,6 +70,17 @@ for (const [engineName, launch] of Object.entries(ENGINES))
       assert.equal(change.version, 3);
     });
 
+    test("the account key equals the command line's", async () => {
+      const page = await openClientPage();
+      await callClient(page, "registerWithAccountKey", "keyholder", PASSWORD);
+      const key = await page.evaluate(async (password) => {
+        const session = await globalThis.client.loginWithAccountKey("keyholder", password);
+        return [...session.accountKey.current.key];
+      }, PASSWORD);
+      const output = cluster.runClient(["login", "keyholder", "--account-key"], PASSWORD);
+      assert.equal(Buffer.from(key).toString("hex"), output.account_key);
+    });
+
     test("an account of the CLI, the browser or Node.js logs in from all three", async () => {
       const page = await openClientPage();
       const storage = createFileStorage(createTemporaryDirectory());

@@ -51,6 +51,10 @@ pub enum ErrorSubcode {
     StorageFailed,
     /// The username is registered.
     UsernameTaken,
+    /// The password does not decrypt the account key, which a new recovery code would lose.
+    UnreadableAccountKey,
+    /// The key to rotate is neither the account's current nor its previous one.
+    WrongAccountKeyId,
 }
 
 impl ClientError {
@@ -107,6 +111,8 @@ impl ClientError {
                 }
                 Input::MalformedTicket => Subcode::InvalidTicket,
                 Input::Storage(_) => Subcode::StorageFailed,
+                Input::UnreadableAccountKey => Subcode::UnreadableAccountKey,
+                Input::WrongAccountKeyId => Subcode::WrongAccountKeyId,
                 _ => return None,
             },
             _ => return None,

@@ -71,6 +71,8 @@ pub enum ErrorSubcode {
     RegistrarLimited,
     StorageFailed,
     UsernameTaken,
+    UnreadableAccountKey,
+    WrongAccountKeyId,
 }
 
 impl SplitpassError {

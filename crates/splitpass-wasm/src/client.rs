@@ -17,7 +17,9 @@ use wasm_bindgen::prelude::*;
 
 use crate::operation::Operation;
 use crate::platform::{Host, WebPlatform, WebTicketSource};
-use crate::values::{Error, build_object, export_json, export_key, export_recovery_code};
+use crate::values::{
+    Error, build_object, export_json, export_key, export_key_status, export_recovery_code,
+};
 
 /// How often a page's login checks whether its refresh has ended.
 const REFRESH_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -130,30 +132,29 @@ impl Core {
         ]))
     }
 
-    /// Starts [`Client::register`].
+    /// Starts [`Client::register`] or [`Client::register_with_account_key`].
     pub fn register(
         &self,
         username: String,
         password: String,
         ticket: Option<String>,
+        creates_account_key: bool,
     ) -> Operation {
         let client = self.client.clone();
         let password = Zeroizing::new(password);
         let ticket = parse_ticket(ticket);
         Operation::start(&self.platform, async move {
-            Ok(export_receipt(
-                client
-                    .register(
-                        &username,
-                        &password,
-                        RegisterOptions { ticket: ticket?.as_ref(), device: None },
-                    )
-                    .await?,
-            ))
+            let ticket = ticket?;
+            let options = RegisterOptions { ticket: ticket.as_ref(), device: None };
+            Ok(export_receipt(if creates_account_key {
+                client.register_with_account_key(&username, &password, options).await
+            } else {
+                client.register(&username, &password, options).await
+            }?))
         })
     }
 
-    /// Starts [`Client::login`].
+    /// Starts [`Client::login`] or [`Client::login_with_account_key`].
     #[expect(clippy::too_many_arguments, reason = "only the package's `login` calls it")]
     pub fn login(
         &self,
@@ -164,6 +165,7 @@ impl Core {
         nonce: Option<String>,
         application_key: Option<String>,
         ticket: Option<String>,
+        returns_account_key: bool,
     ) -> Result<Operation, Error> {
         let ticket = parse_ticket(ticket)?;
         let (client, is_page) = (self.client.clone(), self.config.is_single_user);
@@ -177,18 +179,18 @@ impl Core {
         };
         Ok(Operation::start(&self.platform, async move {
             let code = code.as_deref().map(RecoveryCode::parse).transpose()?;
-            let session = client
-                .login(
-                    &username,
-                    &password,
-                    &request,
-                    LoginOptions {
-                        device: None,
-                        ticket: ticket.as_ref(),
-                        recovery_code: code.as_ref(),
-                    },
-                )
-                .await?;
+            let options = LoginOptions {
+                device: None,
+                ticket: ticket.as_ref(),
+                recovery_code: code.as_ref(),
+            };
+            let (session, key_status) = if returns_account_key {
+                let (session, status) =
+                    client.login_with_account_key(&username, &password, &request, options).await?;
+                (session, export_key_status(&status))
+            } else {
+                (client.login(&username, &password, &request, options).await?, JsValue::UNDEFINED)
+            };
             // A page navigates after a login, which ends a refresh, unless it has a code to show.
             while is_page && session.recovery_code.is_none() && client.is_refreshing() {
                 client.get_platform().sleep(REFRESH_POLL_INTERVAL).await;
@@ -199,6 +201,7 @@ impl Core {
                 ("token", export_json(serde_json::to_string(&session.encode_token()))),
                 ("proof", session.compute_proof().to_string().into()),
                 ("recoveryCode", export_recovery_code(session.recovery_code.as_ref())),
+                ("accountKey", key_status),
                 ("operators", operators.iter().collect::<Array>().into()),
             ]))
         }))
@@ -254,20 +257,33 @@ impl Core {
         })
     }
 
-    /// Starts [`Client::replace_recovery_code`].
+    /// Starts [`Client::rotate_account_key`] with `rotated_key_id`, and otherwise
+    /// [`Client::create_account_key`] or [`Client::replace_recovery_code`].
     #[wasm_bindgen(js_name = replaceRecoveryCode)]
     pub fn replace_recovery_code(
         &self,
         username: String,
         password: String,
         ticket: Option<String>,
+        creates_account_key: bool,
+        rotated_key_id: Option<String>,
     ) -> Operation {
         let (client, ticket) = (self.client.clone(), parse_ticket(ticket));
         let password = Zeroizing::new(password);
         Operation::start(&self.platform, async move {
             let ticket = ticket?;
             let options = WriteOptions { device: None, ticket: ticket.as_ref() };
-            Ok(export_receipt(client.replace_recovery_code(&username, &password, options).await?))
+            Ok(export_receipt(match rotated_key_id {
+                Some(text) => {
+                    let key_id =
+                        text.parse().map_err(|error| Error::from_argument("keyId", error))?;
+                    client.rotate_account_key(&username, &password, key_id, options).await
+                }
+                None if creates_account_key => {
+                    client.create_account_key(&username, &password, options).await
+                }
+                None => client.replace_recovery_code(&username, &password, options).await,
+            }?))
         })
     }
 

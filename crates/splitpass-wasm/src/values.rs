@@ -3,7 +3,9 @@
 use std::fmt::Display;
 
 use js_sys::{Object, Reflect, Uint8Array};
-use splitpass_client_core::{ClientError, ErrorCode, InputError, RecoveryCode};
+use splitpass_client_core::{
+    AccountKey, AccountKeyStatus, ClientError, ErrorCode, InputError, RecoveryCode,
+};
 use splitpass_crypto::{SymmetricKey, Zeroizing};
 use wasm_bindgen::prelude::*;
 
@@ -66,6 +68,27 @@ pub fn export_json(json: serde_json::Result<String>) -> JsValue {
 
 pub fn export_key(key: &SymmetricKey) -> JsValue {
     Uint8Array::from(&key.expose_secret()[..]).into()
+}
+
+/// Returns the package's `AccountKeyStatus`.
+pub fn export_key_status(status: &AccountKeyStatus) -> JsValue {
+    let export_account_key = |key: Option<&AccountKey>| {
+        key.map_or(JsValue::UNDEFINED, |AccountKey { key, key_id }| {
+            build_object(&[("key", export_key(key)), ("keyId", key_id.to_string().into())])
+        })
+    };
+    let (name, lost_key_id, previous) = match status {
+        AccountKeyStatus::Available { previous, .. } => ("available", None, previous.as_ref()),
+        AccountKeyStatus::Absent => ("absent", None, None),
+        AccountKeyStatus::Destroyed(key_id) => ("destroyed", Some(key_id), None),
+        AccountKeyStatus::Unreadable(key_id) => ("unreadable", Some(key_id), None),
+    };
+    build_object(&[
+        ("status", name.into()),
+        ("current", export_account_key(status.get_key())),
+        ("previous", export_account_key(previous)),
+        ("keyId", lost_key_id.map(ToString::to_string).into()),
+    ])
 }
 
 pub fn export_recovery_code(code: Option<&RecoveryCode>) -> JsValue {
