@@ -20,7 +20,7 @@ private object EmptyStore : ExpiringStore {
 fun main(arguments: Array<String>) {
     val cluster = File("cluster/cluster.json").readText()
     val key = File("cluster/application.key").readText()
-    val client = Client(cluster, ClientOptions(timeoutMs = 60_000))
+    val client = Client(cluster, ClientOptions(audience = arguments.getOrElse(3) { "default" }, timeoutMs = 60_000))
     val verifier = Verifier(cluster, VerifierOptions(applicationKey = key, timeoutMs = 60_000), EmptyStore)
     try {
         when (arguments[0]) {
@@ -29,6 +29,10 @@ fun main(arguments: Array<String>) {
             "login" -> {
                 val session = client.login(arguments[1], arguments[2])
                 println("${session.sessionKey.toHexString()} ${session.login}")
+            }
+            "key" -> {
+                val current = client.loginWithAccountKey(arguments[1], arguments[2], arguments[4]).current!!
+                println("${current.exposeSecret().toHexString()} ${current.getKeyId()}")
             }
             else -> println(verifier.verify(arguments[1]).sessionKey.toHexString())
         }

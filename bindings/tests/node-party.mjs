@@ -16,6 +16,12 @@ try {
     const applicationKey = readFileSync("cluster/application.key", "utf8");
     const verifier = await Verifier.create({ ...options, applicationKey, store });
     console.log(formatKey(await verifier.verify(JSON.parse(values[0]))));
+  } else if (command === "key") {
+    const [username, password, audience, challenge] = values;
+    const client = await Client.create({ ...options, audience });
+    const login = { challenge: JSON.parse(challenge) };
+    const { key, keyId } = (await client.loginWithAccountKey(username, password, login)).accountKey.current;
+    console.log(Buffer.from(key).toString("hex"), keyId);
   } else {
     const result = await (await Client.create(options))[command](...values);
     const { token, proof } = result;

@@ -5,6 +5,8 @@ A party is a function that runs one command and returns its output, or "invalid_
     register USERNAME PASSWORD
     login USERNAME PASSWORD      the session key in hexadecimal, a space, and the login's JSON
     verify LOGIN                 the session key in hexadecimal
+    key USERNAME PASSWORD AUDIENCE CHALLENGE
+                                 the account key in hexadecimal, a space, and its ID
 """
 
 import json
@@ -27,6 +29,8 @@ from pathlib import Path
 from typing import Any
 
 from splitpass import (
+    AccountKey,
+    AccountKeyStatus,
     Action,
     Client,
     ClientOptions,
@@ -114,8 +118,17 @@ def create_verifier(store: ExpiringStore | None = None) -> Verifier:
     return Verifier(read_file("cluster.json"), options, store or DictionaryStore())
 
 
+def format_key(key: AccountKey | None) -> str:
+    assert key is not None
+    return f"{key.expose_secret().hex()} {key.get_key_id()}"
+
+
 def run_python(command: str, *values: str) -> str:
     try:
+        if command == "key":
+            username, password, audience, challenge = values
+            login = create_client(audience).login_with_account_key(username, password, challenge)
+            return format_key(login.current)
         if command == "verify":
             return create_verifier().verify(values[0]).session_key.hex()
         if command == "login":
@@ -128,7 +141,11 @@ def run_python(command: str, *values: str) -> str:
 
 
 def run_program(command: str, *values: str) -> str:
-    if command == "verify":
+    if command == "key":
+        options = [values[0], "--password-stdin", "--account-key", f"--audience={values[2]}"]
+        options.append(f"--application-public-key={json.loads(values[3])['publicKey']}")
+        command, values = "login", values[:2]
+    elif command == "verify":
         options = ["--application-key=cluster/application.key"]
     else:
         options = [values[0], "--password-stdin"]
@@ -139,6 +156,8 @@ def run_program(command: str, *values: str) -> str:
     output: dict[str, str] = json.loads(process.stdout)
     if output["result"] != "ok":
         return output["result"]
+    if "account_key" in output:
+        return f"{output['account_key']} {output['key_id']}"
     return (
         f"{output['session_key']} {process.stdout}" if command == "login" else output.get("session_key", "")
     )
@@ -150,6 +169,15 @@ def build_party(*program: str) -> Party:
     return lambda *arguments: subprocess.check_output(
         [*program, *arguments], env=environment, text=True
     ).strip()
+
+
+PARTIES: list[Party] = [
+    run_python,
+    run_program,
+    build_party("node", "node-party.mjs"),
+    build_party("java", "JavaParty"),
+    build_party("java", "KotlinPartyKt"),
+]
 
 
 def issue_ticket(username: str, action: str) -> str:
@@ -184,22 +212,62 @@ class ResetTickets(TicketSource):
 
 class BindingsTest(unittest.TestCase):
     def test_each_package_logs_in_to_anothers_account_and_all_verify_it(self) -> None:
-        parties: list[Party] = [
-            run_python,
-            run_program,
-            build_party("node", "node-party.mjs"),
-            build_party("java", "JavaParty"),
-            build_party("java", "KotlinPartyKt"),
-        ]
-        for index, party in enumerate(parties):
+        for index, party in enumerate(PARTIES):
             with self.subTest(index=index):
                 username = f"party-{index}"
-                self.assertEqual(parties[index - 1]("register", username, PASSWORD), "")
+                self.assertEqual(PARTIES[index - 1]("register", username, PASSWORD), "")
                 self.assertEqual(party("login", username, NEW_PASSWORD), "invalid_credentials")
                 session_key, login = party("login", username, PASSWORD).split(" ", 1)
                 forged = json.dumps(json.loads(login) | {"proof": "00" * 32})
                 self.assertEqual(party("verify", forged), "invalid_credentials")
-                self.assertEqual([it("verify", login) for it in parties], [session_key] * len(parties))
+                self.assertEqual([it("verify", login) for it in PARTIES], [session_key] * len(PARTIES))
+
+    def test_each_package_returns_one_account_key_for_each_audience(self) -> None:
+        create_client().register_with_account_key("keyholder", PASSWORD)
+        outputs = []
+        for audience in ["notes", "shop"]:
+            verifier = Verifier(read_file("cluster.json"), VerifierOptions(audience=audience))
+            results = {
+                party("key", "keyholder", PASSWORD, audience, verifier.create_challenge())
+                for party in PARTIES
+            }
+            self.assertEqual(len(results), 1, results)
+            outputs.append(results.pop().split())
+        (first_key, first_id), (second_key, second_id) = outputs
+        self.assertNotEqual(first_key, second_key)
+        self.assertEqual(first_id, second_id)
+
+    def test_account_key_is_created_kept_rotated_and_destroyed(self) -> None:
+        client, username = create_client(), "rotator"
+        client.register(username, PASSWORD)
+        self.assertEqual(client.login_with_account_key(username, PASSWORD).status, AccountKeyStatus.ABSENT)
+        receipt = client.create_account_key(username, PASSWORD, issue_ticket(username, "recovery-code"))
+        first = client.login_with_account_key(username, PASSWORD)
+        self.assertEqual((first.status, first.previous), (AccountKeyStatus.AVAILABLE, None))
+        self.assertEqual(first.session.recovery_code, receipt.recovery_code)
+        assert first.current is not None
+        self.assertNotIn(repr(first.current.expose_secret()), f"{first} {first.current}")
+
+        def rotate_key(key_id: str) -> str | None:
+            ticket = issue_ticket(username, "recovery-code")
+            return client.rotate_account_key(username, PASSWORD, key_id, ticket).recovery_code
+
+        self.assertRaises(ERRORS.InvalidInput, rotate_key, "key")
+        with self.assertRaises(ERRORS.InvalidInput) as context:
+            rotate_key("00" * 32)
+        self.assertEqual(context.exception.subcode, ErrorSubcode.WRONG_ACCOUNT_KEY_ID)
+        code = rotate_key(first.current.get_key_id()) or ""
+        self.assertEqual(client.login(username, PASSWORD).recovery_code, code)
+        client.reset(username, code, NEW_PASSWORD)
+        second = client.login_with_account_key(username, NEW_PASSWORD)
+        self.assertEqual(format_key(second.previous), format_key(first.current))
+        self.assertNotEqual(second.key_id, first.key_id)
+
+        client.reset_with_ticket(username, PASSWORD, issue_ticket(username, "reset"))
+        last = client.login_with_account_key(username, PASSWORD)
+        self.assertEqual(
+            (last.status, last.key_id, last.current), (AccountKeyStatus.DESTROYED, second.key_id, None)
+        )
 
     def test_change_ends_the_session_and_reset_keeps_the_subject(self) -> None:
         client, verifier = create_client(), create_verifier()

@@ -10,7 +10,7 @@ use splitpass_client::{
 use crate::executor::run_with_stack;
 use crate::runtime::{BlockingRuntime, build_config, parse_cluster};
 use crate::ticket::parse_ticket;
-use crate::{SplitpassError, TicketSource};
+use crate::{AccountKeyLogin, SplitpassError, TicketSource};
 
 /// Registers, logs in and changes passwords. The password never leaves the process.
 #[derive(uniffi::Object)]
@@ -89,6 +89,21 @@ impl Client {
         })
     }
 
+    /// As `register`, for an account with a key. Three operators must have enabled account keys.
+    #[uniffi::method(default(ticket = None))]
+    pub fn register_with_account_key(
+        &self,
+        username: &str,
+        password: String,
+        ticket: Option<String>,
+    ) -> Result<WriteResult, SplitpassError> {
+        let password = Zeroizing::new(password);
+        self.run_write(parse_ticket(ticket, None)?, async |WriteOptions { device, ticket }| {
+            let options = RegisterOptions { ticket, device };
+            self.client.register_with_account_key(username, &password, options).await
+        })
+    }
+
     /// Logs in, in answer to the JSON of a back end's `challenge`, or without one to the
     /// application's static key. A `recovery_code` or an `admit` ticket admits a new device to a
     /// throttled account.
@@ -102,26 +117,28 @@ impl Client {
         ticket: Option<String>,
     ) -> Result<Session, SplitpassError> {
         let password = Zeroizing::new(password);
-        let request = match challenge {
-            Some(json) => {
-                let challenge: Challenge = serde_json::from_str(&json)
-                    .map_err(SplitpassError::blame_argument("challenge"))?;
-                SessionRequest::from_challenge(&self.audience, &challenge)?
-            }
-            None => SessionRequest { audience: self.audience.clone(), ..SessionRequest::default() },
-        };
-        let recovery_code = recovery_code.map(parse_code).transpose()?;
-        let ticket = parse_ticket(ticket, None)?;
-        let (ticket, recovery_code) = (ticket.as_ref(), recovery_code.as_ref());
-        let options = LoginOptions { device: None, ticket, recovery_code };
-        let session =
-            self.run_operation(|| self.client.login(username, &password, &request, options))?;
-        let login = serde_json::json!({ "token": session.encode_token(), "proof": session.compute_proof() });
-        Ok(Session {
-            login: login.to_string(),
-            session_key: session.session_key.expose_secret().to_vec(),
-            recovery_code: session.recovery_code.map(|code| code.expose_text().to_string()),
-        })
+        let session = self.run_login(challenge, recovery_code, ticket, async |request, options| {
+            self.client.login(username, &password, request, options).await
+        });
+        session.map(Session::from)
+    }
+
+    /// As `login`, and also returns the account's key for the client's audience.
+    #[uniffi::method(default(challenge = None, recovery_code = None, ticket = None))]
+    pub fn login_with_account_key(
+        &self,
+        username: &str,
+        password: String,
+        challenge: Option<String>,
+        recovery_code: Option<String>,
+        ticket: Option<String>,
+    ) -> Result<AccountKeyLogin, SplitpassError> {
+        let password = Zeroizing::new(password);
+        let (session, status) =
+            self.run_login(challenge, recovery_code, ticket, async |request, options| {
+                self.client.login_with_account_key(username, &password, request, options).await
+            })?;
+        Ok(AccountKeyLogin::new(session.into(), status))
     }
 
     /// Replaces the password. The recovery code stays valid.
@@ -180,6 +197,36 @@ impl Client {
         let password = Zeroizing::new(password);
         self.run_write(parse_ticket(Some(ticket), None)?, async |options| {
             self.client.replace_recovery_code(username, &password, options).await
+        })
+    }
+
+    /// As `replace_recovery_code`, and also gives the account a key unless it has one.
+    pub fn create_account_key(
+        &self,
+        username: &str,
+        password: String,
+        ticket: String,
+    ) -> Result<WriteResult, SplitpassError> {
+        let password = Zeroizing::new(password);
+        self.run_write(parse_ticket(Some(ticket), None)?, async |options| {
+            self.client.create_account_key(username, &password, options).await
+        })
+    }
+
+    /// As `replace_recovery_code`, and also replaces the key `key_id`, unless it is the previous one
+    /// already. Only one previous key is kept, so re-encrypt the data of all audiences before the next
+    /// rotation.
+    pub fn rotate_account_key(
+        &self,
+        username: &str,
+        password: String,
+        key_id: &str,
+        ticket: String,
+    ) -> Result<WriteResult, SplitpassError> {
+        let password = Zeroizing::new(password);
+        let key_id = key_id.parse().map_err(SplitpassError::blame_argument("key_id"))?;
+        self.run_write(parse_ticket(Some(ticket), None)?, async |options| {
+            self.client.rotate_account_key(username, &password, key_id, options).await
         })
     }
 
@@ -266,6 +313,27 @@ impl Client {
         result
     }
 
+    fn run_login<T>(
+        &self,
+        challenge: Option<String>,
+        recovery_code: Option<String>,
+        ticket: Option<String>,
+        login: impl AsyncFnOnce(&SessionRequest, LoginOptions<'_>) -> Result<T, ClientError>,
+    ) -> Result<T, SplitpassError> {
+        let request = match challenge {
+            Some(json) => {
+                let challenge: Challenge = serde_json::from_str(&json)
+                    .map_err(SplitpassError::blame_argument("challenge"))?;
+                SessionRequest::from_challenge(&self.audience, &challenge)?
+            }
+            None => SessionRequest { audience: self.audience.clone(), ..SessionRequest::default() },
+        };
+        let recovery_code = recovery_code.map(parse_code).transpose()?;
+        let ticket = parse_ticket(ticket, None)?;
+        let (ticket, recovery_code) = (ticket.as_ref(), recovery_code.as_ref());
+        self.run_operation(|| login(&request, LoginOptions { device: None, ticket, recovery_code }))
+    }
+
     fn run_write(
         &self,
         ticket: Option<Ticket>,
@@ -276,6 +344,17 @@ impl Client {
         Ok(WriteResult {
             recovery_code: receipt.recovery_code.map(|code| code.expose_text().to_string()),
         })
+    }
+}
+
+impl From<splitpass_client::Session> for Session {
+    fn from(session: splitpass_client::Session) -> Self {
+        let login = serde_json::json!({ "token": session.encode_token(), "proof": session.compute_proof() });
+        Self {
+            login: login.to_string(),
+            session_key: session.session_key.expose_secret().to_vec(),
+            recovery_code: session.recovery_code.map(|code| code.expose_text().to_string()),
+        }
     }
 }
 

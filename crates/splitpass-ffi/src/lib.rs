@@ -4,6 +4,7 @@
 //! logins are the JSON texts that the npm package and the command line exchange.
 //! `docs/guide/bindings.md` has examples.
 
+mod account_key;
 mod client;
 mod error;
 mod executor;
@@ -11,6 +12,7 @@ mod runtime;
 mod ticket;
 mod verifier;
 
+pub use account_key::{AccountKey, AccountKeyLogin, AccountKeyStatus};
 pub use client::{Client, ClientOptions, Session, WriteResult};
 pub use error::SplitpassError;
 pub use ticket::{TicketIssuer, TicketSource};
