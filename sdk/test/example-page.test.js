@@ -151,7 +151,9 @@ test("a tab cannot overwrite the note of a user who logged in in another tab", a
   assert.match(await submitForm(second, "Save", { "Private note": "Judy's" }), /^Saved/);
   assert.match(await submitForm(first, "Save", { "Private note": "Ivan's" }), /was not saved/);
   assert.equal(await first.locator("#recovery-code").textContent(), "");
-  assert.equal((await (await first.request.get(`${demo.url}/api/session`)).json()).note, "Judy's");
+  await second.reload();
+  await second.locator("#account-name", { hasText: "judy" }).waitFor();
+  assert.equal(await second.locator("#note").inputValue(), "Judy's");
 });
 
 test("a logout or another user's login in a second tab clears the first", async () => {
@@ -492,7 +494,7 @@ test("overlapping logins in two tabs leave the cookie and the key of one", async
   await first.evaluate(() => {
     const importKey = crypto.subtle.importKey.bind(crypto.subtle);
     crypto.subtle.importKey = async (...args) => {
-      await new Promise((resolve) => (globalThis.resume = resolve));
+      if (args[2].name === "HMAC") await new Promise((resolve) => (globalThis.resume = resolve));
       return importKey(...args);
     };
   });

@@ -1,4 +1,4 @@
-// Requests to the application's back end, and the session key that authenticates some of them.
+// Requests to the application's back end, and the keys that this browser holds for its session.
 
 /** The back end itself waits up to 10 s for the operators. */
 const TIMEOUT_MS = 15_000;
@@ -39,9 +39,9 @@ export async function getLogoutCount() {
 
 /**
  * Presents a login, and returns its session, or `null` if a logout has raised `logoutCount`. All
- * tabs share the cookie and the key, so a lock keeps both from one login.
+ * tabs share the cookie and the keys, so a lock keeps all from one login.
  */
-export function startSession(json, sessionKey, logoutCount) {
+export function startSession(json, sessionKey, noteKeys, logoutCount) {
   return navigator.locks.request("session", async () => {
     if ((await getLogoutCount()) !== logoutCount) return null;
     const session = await callApi("POST", "/api/login", { json });
@@ -50,7 +50,21 @@ export function startSession(json, sessionKey, logoutCount) {
     const key = await crypto.subtle.importKey("raw", sessionKey, algorithm, false, ["sign"]);
     sessionKey.fill(0);
     await useKeyStore((store) => store.put(key, "session"));
+    const { subject, loginId } = session;
+    await useKeyStore((store) => store.put({ ...noteKeys, subject, loginId }, "note"));
     return session;
+  });
+}
+
+export function loadNoteKeys() {
+  return useKeyStore((store) => store.get("note"));
+}
+
+/** Removes the keys of a session that the back end has ended, unless a later login has replaced them. */
+export function deleteNoteKeys(loginId) {
+  return navigator.locks.request("session", async () => {
+    if ((await loadNoteKeys())?.loginId !== loginId) return;
+    await useKeyStore((store) => store.delete("note"));
   });
 }
 
@@ -62,6 +76,7 @@ export function endSession() {
     const logoutCount = (await getLogoutCount()) + 1;
     await useKeyStore((store) => store.put(logoutCount, "logout-count"));
     await useKeyStore((store) => store.delete("session"));
+    await useKeyStore((store) => store.delete("note"));
   });
 }
 
@@ -79,7 +94,7 @@ export async function callAuthenticatedApi(method, path, subject, body) {
   return callApi(method, path, { body, headers });
 }
 
-async function useKeyStore(createRequest) {
+export async function useKeyStore(createRequest) {
   const opening = indexedDB.open("example");
   opening.onupgradeneeded = () => opening.result.createObjectStore("keys");
   const database = await waitForResult(opening);

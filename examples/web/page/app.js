@@ -4,10 +4,13 @@ import {
   ApiError,
   callApi,
   callAuthenticatedApi,
+  deleteNoteKeys,
   endSession,
   getLogoutCount,
+  loadNoteKeys,
   startSession,
 } from "/api.js";
+import { decryptNote, encryptNote, importNoteKeys, pinKey } from "/note.js";
 
 let client;
 /** The session that this tab shows: `null` if there is none, `undefined` if that is unknown. */
@@ -37,12 +40,24 @@ async function loadClient() {
   });
 }
 
+async function fetchAccount() {
+  const earlierKeys = await loadNoteKeys();
+  const deleteEarlierKeys = () => earlierKeys && deleteNoteKeys(earlierKeys.loginId);
+  const session = await callApi("GET", "/api/session").catch(async (error) => {
+    if (error.status === 401) await deleteEarlierKeys();
+    throw error;
+  });
+  if (session) return decryptNote(session, await loadNoteKeys());
+  await deleteEarlierKeys();
+  return null;
+}
+
 async function loadSession() {
   const wasLoggedIn = localStorage.getItem("logged-in") !== null;
   try {
     await loadClient();
     const unsaved = JSON.parse(sessionStorage.getItem("unsaved-code"));
-    showAccount(await ignoreIfOutdated(callApi("GET", "/api/session")));
+    showAccount(await ignoreIfOutdated(fetchAccount()));
     // A reset ends the session, so the code of this session's login is still the account's.
     if (account && unsaved?.loginId === account.loginId) {
       showRecoveryCode(account.username, unsaved.recoveryCode);
@@ -60,7 +75,7 @@ async function logIn(fields, password, options) {
   const startTime = performance.now();
   notifySidePanel("start");
   const challenge = await callApi("POST", "/api/challenge");
-  const login = await client.login(username, password, {
+  const login = await client.loginWithAccountKey(username, password, {
     challenge,
     audience: "example",
     ...options,
@@ -68,11 +83,14 @@ async function logIn(fields, password, options) {
   const { token, proof, sessionKey, operators, recoveryCode } = login;
   // `submitForm` shows the code if the back end fails.
   fields.unconfirmedCode = recoveryCode;
-  const session = await startSession({ username, token, proof }, sessionKey, logoutCount);
+  const noteKeys = await importNoteKeys(login.accountKey);
+  const session = await startSession({ username, token, proof }, sessionKey, noteKeys, logoutCount);
   if (!session) return false;
+  const newAccount = await decryptNote(session, { ...noteKeys, subject: session.subject });
+  if ((await getLogoutCount()) !== logoutCount) return false;
   notifySidePanel("login", { operators, durationMs: performance.now() - startTime });
   sessionEpoch++;
-  showAccount(session);
+  showAccount(newAccount);
   tabs.postMessage({ subject: session.subject });
   showRecoveryCode(username, recoveryCode);
   return true;
@@ -95,7 +113,8 @@ async function logInAfterWrite(fields, { recoveryCode }, message) {
   return message;
 }
 
-async function saveNote(subject, note) {
+async function saveNote(account, plaintext) {
+  const [{ subject }, note] = [account, await encryptNote(account, plaintext)];
   await callAuthenticatedApi("PUT", "/api/note", subject, note).catch(async (error) => {
     // A browser may repeat a request whose response was lost, and the back end refuses a replay.
     const session = error.status === 403 ? await callApi("GET", "/api/session") : null;
@@ -115,7 +134,7 @@ const actions = {
     return "You are logged in.";
   },
   async "sign-up-form"(fields) {
-    const receipt = await client.register(fields.username, fields.newPassword);
+    const receipt = await client.registerWithAccountKey(fields.username, fields.newPassword);
     return logInAfterWrite(fields, receipt, "Your account is created.");
   },
   async "reset-form"(fields) {
@@ -130,11 +149,18 @@ const actions = {
     return logInAfterWrite(fields, receipt, message);
   },
   async "note-form"({ note }) {
-    if (!account) throw new OutdatedResult();
-    await ignoreIfOutdated(saveNote(account.subject, note));
+    if (!account || account.lockMessage) throw new OutdatedResult();
+    await ignoreIfOutdated(saveNote(account, note));
     account.note = note;
     if (getElement("note").value !== note) return "Saved. Your later edits are not saved yet.";
-    return "Saved. The application verified the request's MAC.";
+    return "Saved. The application verified the request's MAC, and cannot read the note.";
+  },
+  async "new-note-form"() {
+    if (!account?.noteKey) throw new OutdatedResult();
+    await ignoreIfOutdated(Promise.all([saveNote(account, ""), pinKey(account)]));
+    showAccount({ ...account, lockMessage: undefined });
+    getElement("note").focus();
+    return "The old note is deleted.";
   },
   async "log-out-form"() {
     await endSession().catch((error) => {
@@ -203,7 +229,10 @@ async function submitForm(form) {
     showMessages({ status: await actions[form.id](fields) });
   } catch (error) {
     if (error instanceof OutdatedResult) return;
-    if (error.status === 401) showAccount(null);
+    if (error.status === 401) {
+      if (account) deleteNoteKeys(account.loginId).catch(console.error);
+      showAccount(null);
+    }
     // Another tab has replaced the session. A failure to load it shows the retry form.
     if (error.status === 409) await loadSession().catch(() => {});
     if (error.code === "throttled" && form.id === "log-in-form") {
@@ -237,6 +266,9 @@ function showAccount(session) {
     session?.username ?? "";
   getElement("account-subject").textContent = session?.subject ?? "";
   if (!hasUnsavedNote) getElement("note").value = session?.note ?? "";
+  getElement("note-form").hidden = Boolean(session?.lockMessage);
+  getElement("note-lock").textContent = session?.lockMessage ?? "";
+  getElement("new-note-form").hidden = !(session?.lockMessage && session.noteKey);
   document.querySelector("details").open = false;
   if (session) history.replaceState(null, "", "/");
   showSection();

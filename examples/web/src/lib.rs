@@ -7,7 +7,7 @@
 //! | `POST /api/challenge` | A fresh nonce and key for one login |
 //! | `POST /api/login` | Verifies a token and its proof once, and sets a session cookie |
 //! | `GET /api/session` | The cookie's user, after a revocation check |
-//! | `PUT /api/note` | A request that also needs a MAC under the session key |
+//! | `PUT /api/note` | Stores the note, which the page has encrypted. Also needs a MAC under the session key. |
 //! | `DELETE /api/session` | Logs out |
 //! | `GET`, `PUT /.well-known/splitpass/...` | Keeps Safari's device keys in cookies |
 
@@ -96,6 +96,7 @@ pub fn build_router(config: Config) -> Router {
         .route("/", get(Html(page)))
         .route("/app.js", serve("text/javascript", include_str!("../page/app.js")))
         .route("/api.js", serve("text/javascript", include_str!("../page/api.js")))
+        .route("/note.js", serve("text/javascript", include_str!("../page/note.js")))
         .route("/style.css", serve("text/css", include_str!("../page/style.css")))
         .route("/icon.svg", serve("image/svg+xml", include_str!("../page/icon.svg")))
         .nest_service("/splitpass", ServeDir::new(config.sdk_directory))

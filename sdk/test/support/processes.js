@@ -64,11 +64,12 @@ export async function startServer(command, args, pattern, options) {
   return { match: output.match(pattern), stop, sendSignal: (signal) => child.kill(signal) };
 }
 
-export async function startWebDemo(binary = BINARY, args = []) {
+export async function startWebDemo(binary = BINARY, args = [], options) {
   const { match, stop } = await startServer(
     binary,
     ["demo", "--web", "--port=0", ...args],
     /http:\S+\n/,
+    options,
   );
   return { url: match[0].trim(), stop };
 }
