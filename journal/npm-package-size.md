@@ -180,3 +180,5 @@ saved 0.6 KB. The messages of removed panics are still in the data, about 3 KB b
 The account key and the third round of a change raised it to 413.4 KB, and the limit to 414 KB. Every change and reset must pass a key on, so a page cannot leave that code out.
 
 The hedged request to a second relay, the wait for its connection and the timed question about an outage raised it to 416.0 KB, and the limit to 417 KB.
+
+The four calls that expose the account key raised it by 1.3 KB, to 417.3 KB, and the limit to 418.3 KB. They are flags of existing exports, so they share those futures and their glue code.
