@@ -2,6 +2,8 @@
 
 use splitpass_crypto::{AccountKeyId, AccountRootKey};
 use splitpass_protocol::account_key::KeyAccess;
+use splitpass_protocol::encoding::DecodeError;
+use splitpass_protocol::message::Refusal;
 
 use crate::key_transfer::KeyAction;
 use crate::{
@@ -38,7 +40,7 @@ impl Client {
         options: RegisterOptions<'_>,
     ) -> Result<WriteReceipt, ClientError> {
         let action = KeyAction::Create(self.generate_root_key());
-        self.run_registration(username, password, options, action).await
+        self.run_registration(username, password, options, action).await.map_err(explain_refusal)
     }
 
     /// As [`Self::replace_recovery_code`], and also gives the account a key unless it has one. The new
@@ -52,7 +54,8 @@ impl Client {
         options: WriteOptions<'_>,
     ) -> Result<WriteReceipt, ClientError> {
         let action = KeyAction::Create(self.generate_root_key());
-        self.run_code_replacement(username, password, options, action).await
+        let result = self.run_code_replacement(username, password, options, action).await;
+        result.map_err(explain_refusal)
     }
 
     /// As [`Self::replace_recovery_code`], and also replaces the key `key_id`. Logins return that one
@@ -73,5 +76,16 @@ impl Client {
 
     fn generate_root_key(&self) -> AccountRootKey {
         AccountRootKey::generate(&mut PlatformRng(self.get_platform()))
+    }
+}
+
+/// Names the cause if an operator could not decode the request to create a key.
+fn explain_refusal(error: ClientError) -> ClientError {
+    let refusal = Refusal::from(DecodeError::Malformed(String::new())).to_string();
+    match error {
+        ClientError::Unavailable(detail) if detail.contains(&refusal) => {
+            ClientError::Unavailable(format!("release 0.4.1 has no account keys; {detail}"))
+        }
+        error => error,
     }
 }

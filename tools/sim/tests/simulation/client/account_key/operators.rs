@@ -187,6 +187,21 @@ fn disabled_operators_create_no_key_but_keep_an_existing_one() {
 }
 
 #[test]
+fn creation_at_operators_that_cannot_decode_it_names_their_release() {
+    let fixture = Fixture::with_registrar(9);
+    fixture.edit_replies(|_, reply| {
+        if let Ok(Response::Finish(_) | Response::AuthorizeWithKey { .. }) = reply.result {
+            reply.result = Err(decode::<Request>(&[1, u8::MAX]).unwrap_err().into());
+        }
+    });
+    let registration =
+        fixture.client.register_with_account_key("bob", PASSWORD, Default::default());
+    for result in [fixture.block_on(fixture.create_key()), fixture.block_on(registration)] {
+        assert!(result.unwrap_err().to_string().contains("release 0.4.1 has no account keys"));
+    }
+}
+
+#[test]
 fn two_liars_cannot_hide_or_replace_the_key_in_a_reset() {
     let key_id = AccountKeyId([1; 32]);
     let current_wrap = KeyWrap { key_id, ciphertext: WrappedRootKey([1; 72]) };
