@@ -53,7 +53,19 @@ Not built: the value in the finish, for an account without a key. It would save 
 
 In the simulator, with a round trip of 20 ms, a change takes **136 ms instead of 156**. That holds with up to two old operators. With three or more it takes 156 ms.
 
-MEASUREMENTS
+Five nodes had one core each and the generator three, on loopback, with the stores on tmpfs. Each run had 5 s of 500 logins/s, and then 5 s with 300 changes/s as well, for accounts without a key.
+A change's cost is the CPU time beyond the first part. The runs alternated while builds filled the machine's other cores, and no operation failed.
+
+| Three runs each | Before, at b08be85d | After, at 374b4458 |
+|---|---|---|
+| A node per change, us | 999, 1,043, 1,015 | 1,107, 937, 945 |
+| The generator per change, us | 2,590, 3,110, 2,770 | 2,760, 2,100, 2,250 |
+| A change's p50, ms | 25.8, 27.9, 26.9 | 26.9, 21.2, 21.6 |
+| Its p99, ms | 35, 47, 46 | 46, 33, 30 |
+| A node per login, us | 390, 423, 383 | 392, 383, 384 |
+
+The medians gain 7% at a node, 19% at the client and 20% of latency, but the first pair shows no gain. The saved login was cheap for a node: it had no key exchange and no entry to log.
+An earlier series on the machine's shared disk was useless, because stalls of several seconds gave a node between 165 and 1,150 us per change with one build.
 
 ## A wrong guess
 
