@@ -5,7 +5,8 @@ import { after, before, describe, it } from "node:test";
 
 import { decodeJwt } from "jose";
 
-import { DATABASES, Deployment } from "./support/deployment.js";
+import type { ConfigFile } from "./support/config.js";
+import { DATABASES, Deployment, waitUntil } from "./support/deployment.js";
 import {
   addSecurityKey,
   addTotp,
@@ -95,6 +96,19 @@ for (const database of DATABASES) {
       assert.equal((await agent.navigate(returnPath)).page?.name, "account");
     });
 
+    it("refuses a level in the parameter claims, which it would not enforce", async () => {
+      const agent = await deployment.logIn(await deployment.createUser());
+      const readError = async (claims: object | string) => {
+        const text = typeof claims === "string" ? claims : JSON.stringify(claims);
+        return (await agent.authorize({ claims: text })).url.searchParams.get("error");
+      };
+      for (const acr of [{ essential: true, values: [MFA_ACR] }, { value: "phr" }]) {
+        assert.equal(await readError({ id_token: { acr } }), UNMET);
+      }
+      assert.equal(await readError('{"id_token":{"acr":{"value":"phr"'), "invalid_request");
+      assert.equal(await readError({ id_token: { acr: { essential: true }, email: null } }), null);
+    });
+
     it("lets a request lower a client's default, but not its minimum", async () => {
       const user = await deployment.createUser();
       const agent = new UserAgent(deployment);
@@ -131,6 +145,22 @@ for (const database of DATABASES) {
       const id = (await readFactorsPage(agent)).factors[0]?.id ?? "";
       assert.deepEqual(await agent.post("account/factors/remove", { id }), {});
       readStepUp(await agent.authorize({ acr_values: MFA_ACR }));
+    });
+
+    it("keeps the last factor once a reload has made it required", async () => {
+      const { agent } = await createProtectedUser(deployment);
+      const id = (await readFactorsPage(agent)).factors[0]?.id ?? "";
+      const reload = async (factors: ConfigFile["factors"]) => {
+        const countReloads = () =>
+          deployment.readLog().filter((it) => it.message === "reloaded").length;
+        const count = countReloads() + deployment.routes.instancePorts.length;
+        deployment.reloadInstances({ factors });
+        await waitUntil("all instances reload", () => countReloads() === count);
+      };
+      await reload({ minimumAcr: MFA_ACR });
+      const { code } = await agent.post("account/factors/remove", { id });
+      await reload({});
+      assert.equal(code, "factor_required");
     });
 
     it("applies the provider's new settings, also to earlier sessions, requests and tokens", async () => {

@@ -159,7 +159,7 @@ pub async fn remove_factor(
     {
         delete_factor(transaction, &account.id, id).await?;
         session.factor
-    } else if service.config.factors.minimum_acr > Level::Password {
+    } else if service.clients.get_files().config.factors.minimum_acr > Level::Password {
         return Err(ErrorCode::FactorRequired.into());
     } else {
         delete_factors(transaction, &account.id).await?;
