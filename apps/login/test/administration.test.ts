@@ -278,6 +278,36 @@ for (const database of DATABASES) {
       assert.equal((await agent.fetchUserinfo(tokens)).status, 401);
     });
 
+    it("ends a removed client's grants, also if a later client gets its ID", async () => {
+      const metadata = {
+        ...deployment.config.clients[0],
+        client_id: "app",
+        offline_lifetime_hours: 1,
+      };
+      const user = await deployment.createUser();
+      const agent = await deployment.logIn(user);
+      await api.call("set-client", metadata);
+      await deployment.restartInstances();
+      const application = await RelyingParty.discover(deployment, "app");
+      const [online, offline, other] = [
+        await application.obtainTokens(agent),
+        await application.obtainTokens(agent, { scope: "openid offline_access" }),
+        await agent.obtainTokens(),
+      ];
+      await api.call("remove-client", { client_id: "app" });
+      assert.equal((await api.call("remove-client", { client_id: "app" })).code, "not_found");
+      await api.call("set-client", metadata);
+      await deployment.restartInstances();
+      const refresh = oidc.refreshTokenGrant(application.config, offline.refresh_token ?? "");
+      await assert.rejects(refresh, { error: "invalid_grant" });
+      assert.equal((await agent.fetchUserinfo(online)).status, 401);
+      assert.equal((await agent.refresh(other)).error, undefined);
+      assert.deepEqual(
+        (await api.call("show-account", { account: user.email })).offline_grants,
+        [],
+      );
+    });
+
     it("removes an account's second factors", async () => {
       const user = await createProtectedUser(deployment);
       const query = { account: user.email };

@@ -1,6 +1,8 @@
 // Access tokens for APIs, through openid-client and jose.
 
 import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
 
 import { calculateJwkThumbprint, createRemoteJWKSet, decodeJwt, exportJWK, jwtVerify } from "jose";
@@ -280,6 +282,29 @@ function defineTests(database: DatabaseName): void {
     assert.equal((await introspect("job", brief.access_token)).active, false);
     assert.equal((await introspect("job", lasting.access_token)).active, true);
     await deployment.restartInstances();
+  });
+
+  it("no client gets ID tokens whose audience is an API", async () => {
+    const setClient = (changes: object) => {
+      const metadata = { ...deployment.config.clients[0], client_id: ADMIN, ...changes };
+      writeFileSync(join(deployment.directory, "client.json"), JSON.stringify(metadata));
+      const configPath = deployment.writeConfig({});
+      return deployment.runCommand("set-client", "client.json", `--config=${configPath}`);
+    };
+    await assert.rejects(setClient({}), { stderr: /client_id: an API has this resource/ });
+    await setClient({ grant_types: [], introspection_resources: [ADMIN] });
+  });
+
+  it("a grant ends when its client loses one of its scopes", async () => {
+    const { agent } = await createSession();
+    const tokens = await agent.obtainTokens();
+    const { clients } = deployment.config;
+    await deployment.restartInstances({
+      clients: clients.with(0, { ...clients[0], scope: "openid offline_access" }),
+    });
+    const { error } = await agent.refresh(tokens);
+    await deployment.restartInstances({ clients });
+    assert.equal(error, "invalid_grant");
   });
 
   it("a reload adds an API, takes access away, and lets no client pose as a user", async () => {

@@ -9,10 +9,11 @@ use serde_json::{Value, json};
 use tokio::sync::Mutex;
 
 use super::files::InputFile;
+use super::search::BATCH_SIZE;
 use super::{Context, Error, Output, Result};
 use crate::accounts::AccountStore;
 use crate::config::{Config, parse_json};
-use crate::database::{Database, PERMANENT_LIFETIME_MS, Store, Transaction, params};
+use crate::database::{Database, DatabaseError, PERMANENT_LIFETIME_MS, Store, Transaction, params};
 use crate::log::log_error;
 use crate::oidc::Settings;
 use crate::secrets::{Secrets, create_secret};
@@ -41,7 +42,7 @@ impl ClientRegistry {
         Self { files: ArcSwap::from_pointee(files), revision: Mutex::default() }
     }
 
-    pub(super) fn get_files(&self) -> Arc<Files> {
+    pub fn get_files(&self) -> Arc<Files> {
         self.files.load_full()
     }
 
@@ -113,12 +114,15 @@ pub(super) async fn set_client(context: &Context<'_>, mut metadata: Value) -> Re
     Ok(Output::from_json(json))
 }
 
+/// It also ends the grants of a client that is already gone, so it can be repeated after a failure.
 pub(super) async fn remove_client(context: &Context<'_>, id: &str) -> Result<Output> {
     let transaction = begin_change(context, id).await?;
-    if transaction.execute("DELETE FROM clients WHERE id = $1", params![id]).await? == 0 {
+    let client_count =
+        transaction.execute("DELETE FROM clients WHERE id = $1", params![id]).await?;
+    transaction.commit().await?;
+    if client_count + revoke_grants(&context.store.database, id).await? == 0 {
         return Err(Error::NotFound(format!("no client has the client_id {id}")));
     }
-    transaction.commit().await?;
     Ok(Output::new(json!({ "result": "removed", "client_id": id }), "Removed the client."))
 }
 
@@ -150,6 +154,34 @@ async fn begin_change(context: &Context<'_>, id: &str) -> Result<Transaction> {
     let items = Store::new(&transaction, "clients");
     items.set("revision", &create_secret(), PERMANENT_LIFETIME_MS, None).await?;
     Ok(transaction)
+}
+
+/// Returns the number of revoked grants, which a later client with `client_id` would otherwise get.
+/// It scans the table, because an index on `client_id` would cost each login a write.
+async fn revoke_grants(database: &Database, client_id: &str) -> Result<u64, DatabaseError> {
+    let (mut last_id, mut revoked_count) = (String::new(), 0);
+    loop {
+        let sql = "SELECT id, client_id FROM grants WHERE id > $1 ORDER BY id LIMIT $2";
+        let rows = database.query(sql, params![&last_id, BATCH_SIZE as i64]).await?;
+        let mut ids = Vec::new();
+        for row in &rows {
+            last_id = row.get(0)?;
+            if row.get::<String>(1)? == client_id {
+                ids.push(last_id.clone());
+            }
+        }
+        if !ids.is_empty() {
+            // Only an offline grant has its key in `sessions` too.
+            let sql =
+                "UPDATE sessions SET expiry_time = 0 WHERE id = ANY($1) AND offline_client_id = $2";
+            database.execute(sql, params![ids.clone(), client_id]).await?;
+            let sql = "UPDATE grants SET is_revoked = 1 WHERE id = ANY($1) AND is_revoked = 0";
+            revoked_count += database.execute(sql, params![ids]).await?;
+        }
+        if rows.len() < BATCH_SIZE {
+            return Ok(revoked_count);
+        }
+    }
 }
 
 async fn load_clients(

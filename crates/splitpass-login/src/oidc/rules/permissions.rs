@@ -121,6 +121,12 @@ impl Client {
 
     pub(super) fn check_permissions(&self) -> anyhow::Result<()> {
         self.apis.check_access(&self.resources).context("resources")?;
+        // Common middleware checks a JWT's `aud`, but not its `typ`.
+        ensure!(
+            self.apis.find(&self.id).is_none()
+                || !self.grant_types.contains(&GrantType::AuthorizationCode),
+            "client_id: an API has this resource, and could take ID tokens for access tokens"
+        );
         for resource in &self.introspection_resources {
             let is_known = self.apis.find(resource).is_some();
             ensure!(is_known, "introspection_resources: apis lacks {resource}");

@@ -233,11 +233,13 @@ impl Grant {
         }
     }
 
-    /// Fails unless `client` has this grant, and a reload has not taken its kind away.
+    /// Fails unless `client` has this grant, and a reload has not taken its kind or a scope away.
     pub fn check_client(&self, client: &Client) -> Result<()> {
         InvalidGrant.require(self.client_id == client.id, "the grant is another client's")?;
         let is_strong = Level::from_factor(self.assurance.factor) >= client.minimum_acr;
         InvalidGrant.require(is_strong, "the login is below the client's minimum level")?;
+        let has_scopes = client.get_allowed_scopes().contains(self.scopes);
+        InvalidGrant.require(has_scopes, "the client has lost a scope of the grant")?;
         let is_allowed = self.offline.is_none() || client.get_offline_lifetime_ms().is_some();
         InvalidGrant.require(is_allowed, "the client no longer has offline access")
     }
