@@ -1,16 +1,25 @@
 // Second factors at the API: no flow gets past one, and each proof works once.
 
 import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
 
 import { sql } from "kysely";
 
-import { createAddress, DATABASES, Deployment, NEW_PASSWORD } from "./support/deployment.js";
+import {
+  createAddress,
+  DATABASES,
+  Deployment,
+  NEW_PASSWORD,
+  waitUntil,
+} from "./support/deployment.js";
 import {
   addSecurityKey,
   addTotp,
   createProtectedUser,
   enterPassword,
+  exportCredentials,
   readFactorsPage,
   SecurityKey,
   submitProof,
@@ -120,6 +129,41 @@ for (const database of DATABASES) {
       const { tickets } = await agent.post("link/claim", link);
       const client = await deployment.createClient();
       await client.reset(username, undefined, NEW_PASSWORD, { ticket: tickets.reset });
+      await enterPassword(deployment, { email, password: NEW_PASSWORD }, agent, link);
+      await assertNeedsFactor(agent, app.createCode());
+    });
+
+    it("gives a deleted account's pending login and grants nothing of the address's next account", async () => {
+      const user = await createProtectedUser(deployment);
+      const pending = await enterPassword(deployment, user);
+      const parameters = { client_id: "offline", scope: "openid offline_access" };
+      const tokens = await user.agent.redeem(await user.agent.authorize(parameters), "offline");
+      await deployment.runCommand("erase-account", user.email);
+      await pending.post("link/claim", await deployment.requestLinkToken("sign-up", user.email));
+      assert.equal(await submitProof(pending, user.backupCodes[0]), "login_required");
+      await assertHasNoSession(pending);
+      assert.equal((await pending.fetchUserinfo(tokens)).status, 401);
+      await waitUntil("no row names the account", async () => {
+        const tables = await deployment.database.introspection.getTables();
+        const readTable = ({ name }: { name: string }) =>
+          sql`SELECT * FROM ${sql.id(name)}`.execute(deployment.database);
+        return !JSON.stringify(await Promise.all(tables.map(readTable))).includes(user.subject);
+      });
+    });
+
+    it("asks an imported user for the factor after a sign-up link, which needs no old password", async () => {
+      const [id, email] = [crypto.randomUUID(), createAddress()];
+      const app = new TotpApp(Buffer.from("AbCdEfGhIj0123456789"));
+      const credentials = exportCredentials(app, new SecurityKey(deployment.origin), [
+        "A".repeat(12),
+      ]);
+      const path = join(deployment.directory, `${id}.json`);
+      writeFileSync(path, JSON.stringify({ users: [{ id, email, credentials }] }));
+      await deployment.runCommand("import-users", path);
+      const [agent, client] = [new UserAgent(deployment), await deployment.createClient()];
+      const link = await deployment.requestLinkToken("sign-up", email);
+      const { username, tickets } = await agent.post("link/claim", link);
+      await client.register(username, NEW_PASSWORD, { ticket: tickets.register });
       await enterPassword(deployment, { email, password: NEW_PASSWORD }, agent, link);
       await assertNeedsFactor(agent, app.createCode());
     });
@@ -253,6 +297,15 @@ for (const database of DATABASES) {
       assert.equal(await submitProof(agent, await key.createProof(agent)), "ok");
       assert.equal(await submitProof(await logIn(), user.backupCodes[0]), "ok");
       assert.equal(await submitProof(await logIn(), user.app.createCode()), "codes_limited");
+    });
+
+    it("accepts no app's code under the looser limit of backup codes", async () => {
+      const user = await createProtectedUser(deployment);
+      const [agent, code] = [await enterPassword(deployment, user), user.app.createCode()];
+      for (const longCode of [`000${code}`, `${code}000`, `${code}éé`]) {
+        assert.equal(await submitProof(agent, longCode), "wrong_code");
+      }
+      assert.equal(await submitProof(agent, code), "ok");
     });
 
     it("limits wrong backup codes", async () => {
