@@ -8,7 +8,10 @@ import { createServer, type IncomingMessage } from "node:http";
 import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
 
+import { sql } from "kysely";
+
 import { BINARY } from "../../../sdk/test/support/processes.js";
+import { waitForLockWaiter } from "./support/database.js";
 import {
   CONCURRENCY,
   createAddress,
@@ -169,6 +172,29 @@ function defineTests(database: DatabaseName): void {
       assert.equal(await isFlagged(user), true);
     });
   });
+
+  if (database === "PostgreSQL") {
+    it("ends a login between a flag and its commit, and notifies its application", async () => {
+      const [user, other] = [await deployment.createUser(), await deployment.createUser()];
+      await deployment.database
+        .deleteFrom("sessions")
+        .where("account_id", "=", user.subject)
+        .execute();
+      await deployment.database.updateTable("accounts").set("cleanup_time", null).execute();
+      const agent = new UserAgent(deployment);
+      const { flagging, tokens } = await deployment.database
+        .transaction()
+        .execute(async (transaction) => {
+          await sql`LOCK events IN SHARE MODE`.execute(transaction);
+          const flagging = flagList(`${user.email}\n${other.email}`);
+          await waitForLockWaiter(deployment.database, "INSERT INTO events%$3, $4 FROM accounts%");
+          return { flagging, tokens: await (await deployment.logIn(user, agent)).obtainTokens() };
+        });
+      await flagging;
+      assert.equal((await agent.refresh(tokens)).error, "invalid_grant");
+      await deployment.notices.waitForNotice(tokens);
+    });
+  }
 
   it("selects by the date of the last change, which an imported password lacks", async () => {
     const [early, changed] = [await deployment.createUser(), await deployment.createUser()];

@@ -18,7 +18,7 @@ use super::files::{InputFile, MAX_LISTED_ROW_COUNT, Rejections};
 use super::search::{AccountScanner, BATCH_SIZE, IdentifierKind, find_ids};
 use super::{Context, EVENT_SOURCE, Output, Result};
 use crate::accounts::{EventType, normalize_address};
-use crate::database::{DatabaseError, Transaction, params};
+use crate::database::{Database, DatabaseError, Transaction, params};
 use crate::time::get_time_ms;
 
 /// In the order of preference. An `id` beside an `email` may be another system's.
@@ -121,7 +121,8 @@ pub(super) async fn require_by_date(
 }
 
 /// Returns how many of `ids` it has flagged. Their sessions and grants end with the commit, and the
-/// cleanup then sends their logout notices.
+/// cleanup then sends their logout notices. Of several accounts it gets only those with a session,
+/// which saves it most of its work but needs [`schedule_late_notices`] after the commit.
 pub(super) async fn flag_accounts(
     transaction: &Transaction,
     ids: Vec<String>,
@@ -129,18 +130,31 @@ pub(super) async fn flag_accounts(
 ) -> Result<usize, DatabaseError> {
     let sql = concatcp!(
         "UPDATE accounts SET is_new_password_required = 1, session_epoch = session_epoch + 1,
-            logout_time = $3, cleanup_time = $3
+            logout_time = $3, cleanup_time = CASE
+                WHEN $4 = 1 OR (SELECT 1 FROM sessions WHERE account_id = accounts.id LIMIT 1) = 1
+                THEN $3 ELSE cleanup_time END
         WHERE ",
         CONDITION,
         " RETURNING id"
     );
-    let rows = transaction.query(sql, params![ids, changed_before_ms, get_time_ms()]).await?;
+    let id_count = ids.len() as i64;
+    let values = params![ids, changed_before_ms, get_time_ms(), id_count];
+    let rows = transaction.query(sql, values).await?;
     let ids: Vec<String> = rows.iter().map(|row| row.get(0)).try_collect()?;
     let sql = "INSERT INTO events (account_id, time, type, source)
         SELECT id, $2, $3, $4 FROM accounts WHERE id = ANY($1)";
     let kind = EventType::NewPasswordRequired.to_string();
     transaction.execute(sql, params![ids, get_time_ms(), kind, EVENT_SOURCE]).await?;
     Ok(rows.len())
+}
+
+/// A plain login takes no lock, so an account may have gained a session and a grant between its flag
+/// and the commit. The flag has ended both, but the application still needs a notice.
+async fn schedule_late_notices(database: &Database, ids: Vec<String>) -> Result<(), DatabaseError> {
+    let sql = "UPDATE accounts SET cleanup_time = $2
+        WHERE id IN (SELECT account_id FROM sessions WHERE account_id = ANY($1))
+            AND is_new_password_required = 1 AND (cleanup_time IS NULL OR cleanup_time > $2)";
+    database.execute(sql, params![ids, get_time_ms()]).await.map(drop)
 }
 
 /// Reads any bytes as a list.
@@ -198,8 +212,9 @@ impl<'a> Flagger<'a> {
             return Ok(database.query(sql, params![ids, self.changed_before_ms]).await?.len());
         }
         let (transaction, start_time) = (database.begin().await?, Instant::now());
-        let count = flag_accounts(&transaction, ids, self.changed_before_ms).await?;
+        let count = flag_accounts(&transaction, ids.clone(), self.changed_before_ms).await?;
         transaction.commit().await?;
+        schedule_late_notices(database, ids).await?;
         self.context.yield_write_lock(start_time).await;
         Ok(count)
     }
