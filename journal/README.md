@@ -58,6 +58,7 @@ another's file:
 
 ## Decisions since 0.4.1
 
+- [The account key, and a change in one login](account-key.md)
 - [Keeping a flood's attempts](attempt-runs.md)
 - [The balancer](balancer.md)
 - [One synchronous call per batch of logins](batch-pipeline.md)
@@ -67,16 +68,23 @@ another's file:
 - [How a client fetches the updates of `cluster.json`](cluster-json-pages.md)
 - [Reading datagrams just before a commit](commit-cadence.md)
 - [Copying partitions across a wide-area network](download.md)
+- [The flash crowd on separate machines](flash-crowd.md)
+- [The generator's CPU under the flash crowd](generator-wake-ups.md)
 - [A scrub whose cost follows the changes](incremental-scrub.md)
 - [Five operators of 200 nodes](large-cluster.md)
 - [Making the load model collapse](load-model-collapse.md)
+- [Administration of the login service](login-administration.md)
+- [Access tokens for APIs](login-api-tokens.md)
+- [Requiring new passwords](login-breach.md)
 - [The login service's CPU time](login-cpu.md)
 - [The login service's database](login-database.md)
 - [JSON Web Signatures without a JOSE crate](login-jose.md)
+- [Offline grants](login-offline-grants.md)
 - [The login service on separate machines](login-on-separate-machines.md)
 - [The login service in an overload](login-overload.md)
 - [The login page's round trips and download](login-page-latency.md)
 - [The login service seals its OpenID Connect state](login-sealed-state.md)
+- [Second factors](login-second-factors.md)
 - [A login is one insert](login-sessions.md)
 - [Testing the login service from outside, and in parallel](login-test-suite.md)
 - [Correct logins that throttle an account in an overload](lost-claims.md)
@@ -91,7 +99,9 @@ another's file:
 - [Reporting a wrong password beside a paused operator](quick-rejection.md)
 - [A threshold of rank](rank-threshold.md)
 - [What a login costs a relay, and how far that can fall](relay-cost-per-login.md)
+- [Passing a slow or dead relay](relay-hedging.md)
 - [A relay under a memory limit](relay-memory.md)
+- [A relay in an overload](relay-overload.md)
 - [A relay's packets at full size](relay-packets.md)
 - [Running a workload on many hosts](runs-on-many-hosts.md)
 - [The cost of a session check and of a password change](session-checks-and-changes.md)
