@@ -40,6 +40,7 @@ export type Page =
       returnPath: string;
       /** Sealed. With it, the response to `login` can name the redirect to the application. */
       authorizationRequest?: string;
+      loginHint?: string;
     }
   | {
       name: "sign-up" | "forgot-password" | "recover" | "request-reset";
@@ -55,7 +56,14 @@ export type Page =
     }
   | { name: "save-code"; account: AccountSummary; returnPath: string }
   | { name: "logout"; returnUrl?: string }
-  | { name: "message"; title: string; text: string; canLogOut?: boolean };
+  | {
+      name: "message";
+      /** The key of a text, as is `text`. */
+      title: string;
+      text: string;
+      details?: string;
+      canLogOut?: boolean;
+    };
 
 export function getPagePath(name: string, returnPath: string): string {
   if (returnPath === "/account") return `/${name}`;
@@ -71,6 +79,7 @@ export interface BreachedPasswords {
 export interface PageData {
   breachedPasswords?: BreachedPasswords;
   serviceName: string;
+  logoUrl?: string;
   page: Page;
 }
 
@@ -163,6 +172,7 @@ type ErrorCode =
   | "forbidden_origin"
   | "cookies_required"
   | "link_required"
+  | "challenge_required"
   | "new_password_required"
   | "not_granted"
   | "suspended"
@@ -176,7 +186,7 @@ type ErrorCode =
   | "unavailable";
 
 export class ApiError extends Error {
-  /** `detail` is a sentence for the user, which replaces that of `code`. */
+  /** `detail` is the key of a text, which replaces that of `code`. */
   constructor(
     readonly code: ErrorCode,
     readonly detail?: string,

@@ -229,7 +229,7 @@ function defineTests(database: DatabaseName): void {
     });
   }
 
-  it("discovery advertises only what these tests, `conformance`, `apis` and `step-up` exercise", async () => {
+  it("discovery advertises only what these tests, `conformance`, `apis`, `branding` and `step-up` exercise", async () => {
     const metadata = (await RelyingParty.discover(deployment)).config.serverMetadata();
     const features = Object.entries(metadata).filter(
       ([name, value]) => name.endsWith("_supported") && value,
@@ -249,6 +249,7 @@ function defineTests(database: DatabaseName): void {
           claims: ["sub", "email", "email_verified", "sid", "auth_time", "iss", "acr", "amr"],
           acr_values: ["urn:splitpass:acr:password", "urn:splitpass:acr:mfa", "phr"],
           subject_types: ["public"],
+          ui_locales: ["de", "en"],
           response_types: ["code"],
           response_modes: ["query", "fragment", "form_post"],
           grant_types: ["authorization_code", "refresh_token", "client_credentials"],

@@ -231,7 +231,7 @@ describe("a link", { concurrency: CONCURRENCY }, () => {
       ...proof,
       email: email.toUpperCase(),
     });
-    assert.match(JSON.stringify(reply), /already has this address/);
+    assert.deepEqual(reply, { code: "invalid_address", detail: "error-address-unchanged" });
   });
 });
 

@@ -10,6 +10,8 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use url::Url;
 
+use crate::attempts::AttemptConfig;
+use crate::branding::Languages;
 use crate::factors::FactorConfig;
 
 use crate::administration::AdministrationConfig;
@@ -47,6 +49,9 @@ pub struct Config {
     pub registrar_key_file: PathBuf,
     /// The output of `apps/login/scripts/build`.
     pub page_directory: Option<PathBuf>,
+    pub branding_directory: Option<PathBuf>,
+    #[serde(default)]
+    pub languages: Languages,
     /// Without it, the service runs a relay of its own.
     pub relay: Option<Url>,
     /// Identifies that relay to the operators that list it.
@@ -66,6 +71,8 @@ pub struct Config {
     pub event_retention_days: NonZeroU32,
     #[serde(default)]
     pub rate_limits: RateLimitConfig,
+    #[serde(default)]
+    pub attempts: AttemptConfig,
     pub breached_passwords: Option<BreachedPasswordsConfig>,
     pub administration: Option<AdministrationConfig>,
     #[serde(default = "get_default_count::<400>")]
@@ -141,6 +148,7 @@ impl Config {
     pub fn parse(text: &str, directory: &Path) -> anyhow::Result<Self> {
         let mut config: Self = parse_json(text)?;
         config.check_urls()?;
+        config.attempts.check()?;
         check_webhooks(&config.webhooks)?;
         if let Some(administration) = &config.administration {
             administration.check(config.tls.is_some())?;
@@ -197,6 +205,7 @@ impl Config {
     fn list_paths(&mut self) -> Vec<&mut PathBuf> {
         let mut paths =
             vec![&mut self.secrets_file, &mut self.cluster_file, &mut self.registrar_key_file];
+        paths.extend(&mut self.branding_directory);
         paths.extend(self.page_directory.iter_mut().chain(&mut self.relay_key_file));
         if let DatabaseLocation::Sqlite(path) = &mut self.database {
             paths.push(path);

@@ -18,6 +18,8 @@ pub enum ErrorCode {
     ForbiddenOrigin,
     CookiesRequired,
     LinkRequired,
+    /// Its response also has `challengeUrl`.
+    ChallengeRequired,
     NewPasswordRequired,
     NotGranted,
     Suspended,
@@ -42,7 +44,7 @@ pub enum ErrorCode {
 #[derive(Debug, Serialize)]
 pub struct ApiError {
     pub code: ErrorCode,
-    /// A sentence for the user, which replaces that of `code`.
+    /// A key of `page.ftl`, whose text replaces that of `code`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub detail: Option<String>,
     /// Goes to the log only.
@@ -61,6 +63,7 @@ impl ErrorCode {
             Self::ForbiddenOrigin
             | Self::CookiesRequired
             | Self::LinkRequired
+            | Self::ChallengeRequired
             | Self::NewPasswordRequired
             | Self::FreshLoginRequired
             | Self::NotGranted

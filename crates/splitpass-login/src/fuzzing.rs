@@ -8,6 +8,7 @@ use http::{HeaderMap, HeaderValue};
 use serde_json::{Value, json};
 
 pub use crate::administration::parse_list;
+pub use crate::branding::{CATALOG_SEED, parse_catalog};
 use crate::config::{Config, parse_json};
 pub use crate::factors::fuzzing::{create_factor_seed, parse_factor};
 use crate::http::find_cookie;
@@ -66,6 +67,8 @@ pub const CONFIG_SEED: &str = r#"{
     "administration": { "port": 3100, "tokens": [] },
     "webhooks": [{ "name": "all", "url": "https://web.example/events", "events": ["login"],
         "secrets": ["whsec_AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"] }],
+    "languages": ["en", "pt-BR"],
+    "attempts": { "hook": { "url": "https://web.example/hook", "secret": "0123456789abcdef" } },
     "trustedProxies": ["loopback", "10.0.0.0/255.0.0.0"],
     "apis": [{ "resource": "urn:api", "scopes": ["read", "write"], "signingAlgorithm": "EdDSA" }],
     "clients": [

@@ -6,8 +6,9 @@ use crate::log::log_error;
 use crate::service::Service;
 
 /// The values of the metric `job_failures`.
-pub const JOB_NAMES: [&str; 9] = [
-    "expiry", "accounts", "grants", "sessions", "decoys", "cluster", "salts", "clients", "webhooks",
+pub const JOB_NAMES: [&str; 10] = [
+    "expiry", "accounts", "grants", "sessions", "decoys", "cluster", "salts", "attempts",
+    "clients", "webhooks",
 ];
 
 /// `run` returns `true` if it has left work that is due. A shutdown waits for its current call.

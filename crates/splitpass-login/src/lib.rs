@@ -5,6 +5,8 @@
 mod accounts;
 mod administration;
 mod api;
+mod attempts;
+mod branding;
 mod commands;
 mod config;
 mod database;

@@ -21,6 +21,8 @@ pub enum Page {
         /// Sealed. With it, the login's response names the redirect to the application.
         #[serde(skip_serializing_if = "Option::is_none")]
         authorization_request: Option<String>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        login_hint: Option<String>,
     },
     SignUp {
         return_path: ReturnPath,
@@ -71,9 +73,13 @@ pub enum Page {
         #[serde(skip_serializing_if = "Option::is_none")]
         return_url: Option<String>,
     },
+    /// `title` and `text` are keys of `page.ftl`.
     Message {
         title: &'static str,
-        text: String,
+        text: &'static str,
+        /// For a developer, in English.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        details: Option<String>,
         #[serde(skip_serializing_if = "std::ops::Not::not")]
         can_log_out: bool,
     },
@@ -93,7 +99,7 @@ pub struct ReturnPath(String);
 
 impl Page {
     pub fn create_login(return_path: ReturnPath) -> Self {
-        Self::Login { return_path, authorization_request: None }
+        Self::Login { return_path, authorization_request: None, login_hint: None }
     }
 }
 

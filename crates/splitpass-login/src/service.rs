@@ -7,6 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tokio_util::sync::CancellationToken;
 
 use crate::administration::{ClientRegistry, Files};
+use crate::attempts::Attempts;
+use crate::branding::Branding;
 use crate::config::Config;
 use crate::database::Database;
 use crate::jobs::JOB_NAMES;
@@ -25,6 +27,8 @@ pub struct Service {
     /// Ends the background jobs.
     pub shutdown: CancellationToken,
     pub accounts: accounts::State,
+    pub attempts: Attempts,
+    pub branding: Branding,
     pub oidc: oidc::Provider,
     pub clients: ClientRegistry,
     sealing_keys: ArcSwap<SealingKeys>,
@@ -33,19 +37,22 @@ pub struct Service {
 impl Service {
     pub async fn open(config: Config) -> anyhow::Result<Arc<Self>> {
         let secrets = Secrets::read(&config.secrets_file)?;
-        // An invalid client or key ends the start before a migration.
+        // An invalid client, key or text ends the start before a migration.
         let settings = oidc::Settings::new(&config, &secrets)?;
+        let branding = Branding::read(&config)?;
         let database = Database::open(&config).await?;
         let metrics = Metrics::default();
         let help = "Failed runs of background jobs";
         Ok(Arc::new(Self {
             accounts: accounts::State::open(&config, &secrets, &database, &metrics).await?,
+            attempts: Attempts::new(&config, &metrics),
             oidc: oidc::Provider::new(settings, &secrets, &database, &metrics),
             job_failures: metrics.create_counter("job_failures", help, "task", JOB_NAMES),
             sealing_keys: ArcSwap::from_pointee(SealingKeys::new(&secrets.cookie_keys)),
             lookup_key: secrets.lookup_key.clone(),
             clients: ClientRegistry::new(Files { config: config.clone(), secrets }),
             shutdown: CancellationToken::new(),
+            branding,
             config,
             database,
             metrics,

@@ -19,6 +19,11 @@ tests:
       - { series: splitpass_login_reload_failed, values: 0+0x40 }
       - { series: 'splitpass_login_job_failures_total{task="expiry"}', values: 0+0x40 }
       - { series: 'splitpass_login_events_total{type="reported_throttled"}', values: 0+1x40 }
+      - { series: 'splitpass_login_attempts_total{result="finished"}', values: 0+3000x40 }
+      - { series: 'splitpass_login_attempts_total{result="unfinished"}', values: 0+1000x40 }
+      - { series: 'splitpass_login_attempts_total{result="repeated_for_account"}', values: 0+10x40 }
+      - { series: 'splitpass_login_attempts_total{result="slowed"}', values: 0+1x40 }
+      - { series: 'splitpass_login_attempts_total{result="hook_failed"}', values: 0+0x40 }
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 35m
@@ -41,7 +46,12 @@ tests:
       - { series: splitpass_login_reload_failed, values: 1+0x40 }
       - { series: 'splitpass_login_job_failures_total{task="expiry"}', values: 0+12x40 }
       - { series: 'splitpass_login_events_total{type="reported_throttled"}', values: 0+20x40 }
+      - { series: 'splitpass_login_attempts_total{result="finished"}', values: 0+100x40 }
+      - { series: 'splitpass_login_attempts_total{result="unfinished"}', values: 0+200x40 }
+      - { series: 'splitpass_login_attempts_total{result="repeated_for_account"}', values: 0+10x40 }
+      - { series: 'splitpass_login_attempts_total{result="slowed"}', values: 0+60x40 }
+      - { series: 'splitpass_login_attempts_total{result="hook_failed"}', values: 0+1x40 }
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 35m
-        exp_samples: [{ labels: "{}", value: 10 }]
+        exp_samples: [{ labels: "{}", value: 14 }]

@@ -70,3 +70,32 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Many users find their accounts throttled, so someone is probably guessing passwords."
+      # A crowd with 25% typos has a third as many unfinished logins as finished ones.
+      - alert: SplitpassLoginUnfinished
+        expr: >-
+          sum(rate(splitpass_login_attempts_total{result=~"unfinished|untracked"}[5m]))
+          > sum(rate(splitpass_login_attempts_total{result="finished"}[5m])) + 0.2
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Most logins never finish, so someone is trying passwords, or the operators are unavailable. See docs/guide/attacks.md."
+      - alert: SplitpassLoginSourcesSlowed
+        expr: sum(rate(splitpass_login_attempts_total{result=~"slowed|relay_slowed"}[5m])) > 0.1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The login service slows sources down whose logins do not finish. The log names them."
+      - alert: SplitpassLoginAccountTargeted
+        expr: >-
+          sum(increase(splitpass_login_attempts_total{result="repeated_for_account"}[15m]))
+          > 50 + 0.01 * sum(increase(splitpass_login_attempts_total{result="finished"}[15m]))
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Many logins of the same accounts never finish. The log has their pseudonyms."
+      - alert: SplitpassLoginHookFailing
+        expr: sum(rate(splitpass_login_attempts_total{result="hook_failed"}[5m])) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "attempts.hook fails, so it demands no challenges. The log names the cause."

@@ -43,7 +43,7 @@ pub struct Target {
 }
 
 /// Every entry point.
-pub const TARGETS: [Target; 17] = [
+pub const TARGETS: [Target; 19] = [
     Target { name: "client-request", run: node::send_request, generate_seed: generate::<Request> },
     Target {
         name: "peer-request",
@@ -87,6 +87,11 @@ pub const TARGETS: [Target; 17] = [
         name: "login-json",
         run: login_service::parse_config,
         generate_seed: |_| login_service::CONFIG_SEED.into(),
+    },
+    Target {
+        name: "login-catalog",
+        run: login_service::parse_catalog,
+        generate_seed: |_| login_service::CATALOG_SEED.into(),
     },
     Target {
         name: "login-factors",

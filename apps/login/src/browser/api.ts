@@ -1,44 +1,53 @@
-import { SplitpassError } from "splitpass";
+import { type ErrorSubcode, SplitpassError } from "splitpass";
 
 import { type Api, ApiError } from "../protocol.js";
+import { answerHeader, openChallenge } from "./challenge.js";
+import { formatText } from "./texts.js";
 
 const TIMEOUT_MS = 30_000;
 const PROBE_TIMEOUT_MS = 3000;
-const NETWORK_MESSAGE = "The service cannot be reached. Check your connection and try again.";
+const NETWORK_MESSAGE = formatText("error-network");
 
 /** The operators' cap is per sliding hour, and they do not say when it has room again. */
-const CAP_MESSAGE =
-  "The service has reached its hourly limit for this step, and nothing was changed. Try again in an hour with a new link, or use your recovery code now.";
+const CAP_MESSAGE = formatText("error-hourly-cap");
 
 const MESSAGES: Record<ApiError["code"] | SplitpassError["code"], string> = {
-  invalid_request: "The request was invalid. Check what you entered.",
-  invalid_input: "Check what you entered.",
-  invalid_address: "Enter an e-mail address, such as name@example.com.",
-  invalid_credentials: "The address or the password is wrong.",
-  login_required: "Your session has ended. Reload the page to log in.",
-  forbidden_origin: "Open this page at the service's own address.",
-  cookies_required: "Allow cookies for this site, and reload the page.",
-  link_required: "This step needs a confirmation by e-mail. Reload the page to get one.",
-  new_password_required: 'You need a new password. Choose one with "Forgot your password?".',
-  not_granted: "This service does not offer that.",
-  suspended: "This account is suspended. Contact support.",
-  invalid_link: "This link has expired or was already used.",
-  link_claimed: "Another browser has begun to use this link. Continue there, or get a new link.",
-  address_taken: "This address already has an account.",
-  code_replaced: "A newer recovery code has replaced this one. Save the newer one instead.",
-  wrong_code: "The code is wrong, or it was already used.",
-  wrong_passkey: "This passkey or security key was not accepted.",
-  codes_limited: "There were too many wrong codes. Use another kind of factor, or try again later.",
-  ceremony_expired: "This step has expired. Reload the page to start again.",
-  fresh_login_required: "This step needs a fresh login. Reload the page.",
-  factor_required: "This service requires a second factor. Add another one first.",
-  too_many_factors: "You have too many factors. Remove one first.",
-  throttled: "There were too many wrong passwords for this account.",
-  rate_limited: "There were too many requests from your network. Try again later.",
-  internal_error: "The service failed. Try again.",
-  unavailable: "The service is temporarily unavailable. Try again in a minute.",
-  outcome_unknown: "The service did not confirm this step. Submit the same entries again.",
-  conflict: "The account was changed at the same time elsewhere. Try again.",
+  invalid_request: formatText("error-invalid-request"),
+  invalid_input: formatText("error-invalid-input"),
+  invalid_address: formatText("error-invalid-address"),
+  invalid_credentials: formatText("error-invalid-credentials"),
+  login_required: formatText("error-login-required"),
+  forbidden_origin: formatText("error-forbidden-origin"),
+  cookies_required: formatText("error-cookies-required"),
+  link_required: formatText("error-link-required"),
+  new_password_required: formatText("error-new-password-required"),
+  challenge_required: formatText("error-challenge-required"),
+  not_granted: formatText("error-not-granted"),
+  suspended: formatText("error-suspended"),
+  invalid_link: formatText("error-invalid-link"),
+  link_claimed: formatText("error-link-claimed"),
+  address_taken: formatText("error-address-taken"),
+  code_replaced: formatText("error-code-replaced"),
+  wrong_code: formatText("error-wrong-code"),
+  wrong_passkey: formatText("error-wrong-passkey"),
+  codes_limited: formatText("error-codes-limited"),
+  ceremony_expired: formatText("error-ceremony-expired"),
+  fresh_login_required: formatText("error-fresh-login-required"),
+  factor_required: formatText("error-factor-required"),
+  too_many_factors: formatText("error-too-many-factors"),
+  throttled: formatText("error-throttled"),
+  rate_limited: formatText("error-rate-limited"),
+  internal_error: formatText("error-internal"),
+  unavailable: formatText("error-unavailable"),
+  outcome_unknown: formatText("error-outcome-unknown"),
+  conflict: formatText("error-conflict"),
+};
+
+const INPUT_KEYS: Partial<Record<ErrorSubcode, string>> = {
+  password_too_short: "input-password-too-short",
+  weak_password: "input-weak-password",
+  invalid_password: "input-invalid-password",
+  malformed_recovery_code: "input-malformed-recovery-code",
 };
 
 /** An error whose message is for the user. */
@@ -50,7 +59,7 @@ export class InterruptionError extends FormError {
     readonly state: string,
     cause: string,
   ) {
-    super(`${state} ${cause} Submit the form again to finish.`);
+    super(formatText("interrupted", { state, cause }));
   }
 }
 
@@ -75,7 +84,7 @@ export async function post<Path extends keyof Api>(
 ): Promise<Api[Path][1]> {
   const reply = await fetch(`/api/${path}`, {
     method: "POST",
-    headers: { "content-type": "application/json", ...clientHeader },
+    headers: { "content-type": "application/json", ...clientHeader, ...answerHeader },
     body: JSON.stringify(body),
     signal: AbortSignal.timeout(TIMEOUT_MS),
   })
@@ -85,7 +94,12 @@ export async function post<Path extends keyof Api>(
       throw error instanceof SyntaxError ? new ApiError("unavailable") : new NetworkError();
     });
   if (reply.isOk) return reply.body as Api[Path][1];
-  const { code = "unavailable", detail } = reply.body as Partial<ApiError>;
+  const {
+    code = "unavailable",
+    detail,
+    challengeUrl,
+  } = reply.body as Partial<ApiError> & { challengeUrl?: string };
+  if (challengeUrl) openChallenge(challengeUrl);
   throw new ApiError(code, detail);
 }
 
@@ -115,8 +129,8 @@ export function explainInterruption(state: string): (error: unknown) => never {
   return (error) => {
     if (!isInterruption(error)) throw error;
     const cause = hasCode(error, "rate_limited", "throttled")
-      ? `There were too many attempts, so wait ${formatDelay(error)}.`
-      : "The connection or the service failed.";
+      ? formatText("cause-limit", { delay: formatDelay(error) })
+      : formatText("cause-failure");
     throw new InterruptionError(state, cause);
   };
 }
@@ -126,15 +140,15 @@ export function explainThrottling(alternative: string): (error: unknown) => neve
   return (error) => {
     if (!hasCode(error, "throttled")) throw error;
     throw new FormError(
-      `${MESSAGES.throttled} Try again in ${formatDelay(error)}, or ${alternative}.`,
+      `${MESSAGES.throttled} ${formatText("retry-later-or", { delay: formatDelay(error), alternative })}`,
     );
   };
 }
 
 function formatDelay(error: unknown): string {
   const seconds = error instanceof SplitpassError ? error.retryAfterSeconds : undefined;
-  if (seconds === undefined) return "a few minutes";
-  return seconds <= 60 ? "a minute" : `${Math.ceil(seconds / 60)} minutes`;
+  if (seconds === undefined) return formatText("delay-unknown");
+  return formatText("delay-minutes", { count: Math.max(1, Math.ceil(seconds / 60)) });
 }
 
 /** Returns a rejection handler for the login after a new password, whose `state` no error undoes. */
@@ -143,9 +157,9 @@ export function explainFailedLogin(state: string): (error: unknown) => Promise<n
     if (isInterruption(error)) explainInterruption(state)(error);
     let cause = await describeError(error);
     if (hasCode(error, "invalid_credentials")) {
-      cause = "It no longer works, because the account has just been changed elsewhere.";
+      cause = formatText("cause-changed-elsewhere");
     } else if (hasCode(error, "invalid_link")) {
-      cause = "But this link has ended, and another one may have replaced the password.";
+      cause = formatText("cause-link-ended");
     }
     throw new FormError(`${state} ${cause}`);
   };
@@ -159,16 +173,22 @@ export function explainUnknownOutcome(state: string): (error: unknown) => never 
   };
 }
 
+function describeInputError({ subcode, message }: SplitpassError): string {
+  const reason = `${message.replace(/^./, (letter) => letter.toUpperCase())}.`;
+  const count = Number(/\d+/.exec(message));
+  return formatText((subcode && INPUT_KEYS[subcode]) ?? "input-other", { reason, count });
+}
+
 export async function describeError(error: unknown): Promise<string> {
   if (error instanceof FormError) return error.message;
   if (hasCode(error, "throttled"))
-    return `${MESSAGES.throttled} Try again in ${formatDelay(error)}.`;
-  if (error instanceof ApiError) return error.detail ?? MESSAGES[error.code];
+    return `${MESSAGES.throttled} ${formatText("retry-later", { delay: formatDelay(error) })}`;
+  if (error instanceof ApiError)
+    return error.detail ? formatText(error.detail) : MESSAGES[error.code];
   if (!(error instanceof SplitpassError)) console.error(error);
   else if (error.subcode === "registrar_limited") return CAP_MESSAGE;
-  else if (error.code === "invalid_input") {
-    return `${error.message.replace(/^./, (letter) => letter.toUpperCase())}.`;
-  } else if (error.code !== "unavailable") return MESSAGES[error.code];
+  else if (error.code === "invalid_input") return describeInputError(error);
+  else if (error.code !== "unavailable") return MESSAGES[error.code];
   // The library cannot tell an outage of the operators from one of the user's network.
   return fetch("/healthz", {
     cache: "no-store",

@@ -4,6 +4,7 @@ import type { Client } from "splitpass";
 
 import { type Api, type BreachedPasswords, readClaims } from "../protocol.js";
 import { FormError, hasCode, post } from "./api.js";
+import { formatText } from "./texts.js";
 
 const RANGE_TIMEOUT_MS = 4000;
 /** The hexadecimal digits of the password's SHA-1 that the range service gets. */
@@ -22,12 +23,11 @@ export async function refuseBreachedPassword(password: string): Promise<void> {
   if (!rangeService) return;
   const { rangeUrl, isRequired } = rangeService;
   const isListed = await isPasswordListed(rangeUrl, password).catch((error: unknown) => {
-    if (isRequired)
-      throw new FormError("The password could not be checked. Try again in a minute.");
+    if (isRequired) throw new FormError(formatText("error-password-unchecked"));
     console.warn("The range service failed, so the password is unchecked.", error);
   });
   if (isListed) {
-    throw new FormError("This password has appeared in a data breach. Choose another one.");
+    throw new FormError(formatText("error-password-breached"));
   }
 }
 
@@ -62,7 +62,7 @@ export async function refuseOldPassword(
   { email, generation, isImported }: NonNullable<Claim["oldPassword"]>,
   password: string,
 ): Promise<void> {
-  const refusal = new FormError("Choose a password other than your current one.");
+  const refusal = new FormError(formatText("error-password-unchanged"));
   const ignoreWrongPassword = (error: unknown) => {
     if (hasCode(error, "new_password_required")) throw refusal;
     if (!hasCode(error, "invalid_credentials", "not_granted")) throw error;

@@ -7,19 +7,17 @@ import {
 import { useContext, useEffect, useId, useRef, useState } from "preact/hooks";
 
 import { describeError } from "./api.js";
-
-export const ServiceName = createContext("");
+import { formatText } from "./texts.js";
 
 type Children = { children?: ComponentChildren };
 
 /** One step of a flow. It takes the focus, so that a screen reader announces it. */
 export function View({ title, children }: { title: string } & Children) {
-  const serviceName = useContext(ServiceName);
   const heading = useRef<HTMLHeadingElement>(null);
   useEffect(() => {
-    document.title = `${title} – ${serviceName}`;
+    document.title = formatText("document-title", { title });
     if (document.activeElement === document.body) heading.current?.focus();
-  }, [title, serviceName]);
+  }, [title]);
   return (
     <main>
       <h1 ref={heading} tabIndex={-1}>
@@ -89,7 +87,7 @@ export function Form({ button, variant = "primary", onSubmit, children }: FormPr
         {state.isBusy && <span aria-hidden="true">…</span>}
       </button>
       <span role="status" class="visually-hidden">
-        {state.isBusy && "Working"}
+        {state.isBusy && formatText("working")}
       </span>
     </form>
   );
@@ -124,29 +122,31 @@ export function Field({ label, hint, input, children }: FieldProps) {
 
 /** With `value`, it is read-only, and tells a password manager whose password the form has. */
 export function AddressField({
-  label = "E-mail address",
+  label = formatText("address-label"),
   value,
+  defaultValue,
 }: {
   label?: string;
   value?: string;
+  defaultValue?: string;
 }) {
   // The type `email` would refuse addresses that are not ASCII.
-  const input = { name: "email", inputMode: "email", autocomplete: "username" };
+  const input = { name: "email", inputMode: "email", autocomplete: "username", defaultValue };
   return <Field label={label} input={{ ...input, ...(value && { value, readOnly: true }) }} />;
 }
 
 export function PasswordField({ label, isNew }: { label?: string; isNew?: boolean }) {
   const [isVisible, setVisible] = useState(false);
   const name = isNew ? "new-password" : "current-password";
-  label ??= isNew ? "New password" : "Password";
+  label ??= isNew ? formatText("new-password-label") : formatText("password-label");
   return (
     <Field
       label={label}
-      hint={isNew ? "A few unrelated words make a good one." : undefined}
+      hint={isNew ? formatText("new-password-hint") : undefined}
       input={{ name, autocomplete: name, ...(isVisible ? { type: "text" } : { type: "password" }) }}
     >
       <button type="button" onClick={() => setVisible(!isVisible)}>
-        {isVisible ? "Hide" : "Show"}
+        {isVisible ? formatText("hide-password") : formatText("show-password")}
         <span class="visually-hidden"> {label.toLowerCase()}</span>
       </button>
     </Field>
@@ -155,5 +155,5 @@ export function PasswordField({ label, isNew }: { label?: string; isNew?: boolea
 
 export function CodeField({ isOptional = false }: { isOptional?: boolean }) {
   const input = { name: "code", autocomplete: "off", required: !isOptional };
-  return <Field label="Recovery code" input={input} />;
+  return <Field label={formatText("recovery-code-label")} input={input} />;
 }

@@ -16,6 +16,7 @@ import {
 } from "./api.js";
 import { refuseBreachedPassword, refuseOldPassword } from "./breaches.js";
 import { announceSession, hasOtherTabLoggedIn } from "./tab.js";
+import { formatText } from "./texts.js";
 
 /** With `factorPrompt`, no session has started yet. */
 export type LoginResult = ({ account: AccountSummary } | { factorPrompt: FactorPrompt }) & {
@@ -47,16 +48,14 @@ export interface CompletedReset {
   recoveryCode: string;
 }
 
-const MAY_BE_SET = "Your password may have been set.";
-const WRONG_CODE = "The address or the recovery code is wrong.";
-export const IS_SET = "Your password was set.";
+const MAY_BE_SET = formatText("state-password-may-be-set");
+const WRONG_CODE = formatText("error-wrong-recovery-code");
+export const IS_SET = formatText("state-password-set");
 
 /** An unfinished sign-up or move has set another password, which only its recovery code replaces. */
 export class ExistingPasswordError extends FormError {
   constructor() {
-    super(
-      "You have already chosen a password. Enter that one, or a new one with the recovery code.",
-    );
+    super(formatText("error-password-exists"));
   }
 }
 
@@ -116,7 +115,7 @@ export async function startSession(
 
 export async function logOut(isEverywhere = false, username?: string): Promise<void> {
   await post("account/logout", { isEverywhere, username }).catch(
-    explainInterruption("You may still be logged in."),
+    explainInterruption(formatText("state-may-be-logged-in")),
   );
   announceSession(null);
 }
@@ -134,11 +133,11 @@ export async function redeemLink(
   return runFlow().catch(async (error: unknown) => {
     if (!hasCode(error, "invalid_link")) throw error;
     const { username } = await post("link/outcome", { link }).catch(
-      explainInterruption("An earlier submission may have succeeded."),
+      explainInterruption(formatText("state-may-have-succeeded")),
     );
     if (!username) throw error;
     return startSession(username, password)
-      .catch(explainWrongCredentials(`${state} To log in, enter the password of that submission.`))
+      .catch(explainWrongCredentials(formatText("link-completed-next", { state })))
       .catch(explainInterruption(state));
   });
 }
@@ -183,7 +182,7 @@ export async function migrate(
 ) {
   const recoveryCode = await register(client ?? (await loadClient()), username, password, ticket);
   const result = await startSession(username, password, { deletionKey }).catch(
-    explainWrongCredentials("You have already chosen another password. Log in with that one."),
+    explainWrongCredentials(formatText("error-other-password-exists")),
   );
   return { ...result, recoveryCode: result.recoveryCode ?? recoveryCode };
 }
@@ -193,10 +192,10 @@ export async function checkNewPassword(password: string, email: string, currentP
   const normalize = (text: string) => text.replace(/\p{Zs}/gu, " ").normalize();
   const foldAddress = (text: string) => normalize(text).trim().toLowerCase();
   if (foldAddress(password) === foldAddress(email)) {
-    throw new FormError("Choose a password other than your e-mail address.");
+    throw new FormError(formatText("error-password-is-address"));
   }
   if (currentPassword !== undefined && normalize(password) === normalize(currentPassword)) {
-    throw new FormError("Choose a password other than your current one.");
+    throw new FormError(formatText("error-password-unchanged"));
   }
   await refuseBreachedPassword(normalize(password));
 }
@@ -243,12 +242,12 @@ export async function setPassword(
       return (await register(client, username, password, tickets.register)) ?? resetPassword();
     }
     const reset = resetPassword();
-    if (!reset) throw new FormError("This step needs your recovery code. Reload the page.");
+    if (!reset) throw new FormError(formatText("error-recovery-code-required"));
     return reset.catch(registerAgain);
   }
 
   const recoveryCode = await writePassword().catch(
-    explainWrongCredentials(oldCode ? WRONG_CODE : "The password could not be set. Try again."),
+    explainWrongCredentials(oldCode ? WRONG_CODE : formatText("error-password-not-set")),
   );
   if (recoveryCode) onNewCode(recoveryCode);
   const login = startSession(username, password, { link }, admission);
@@ -258,7 +257,7 @@ export async function setPassword(
         .catch((error: unknown) => {
           throw hasCode(error, "invalid_credentials") ? new ExistingPasswordError() : error;
         })
-        .catch(explainInterruption("This account already has a password.")));
+        .catch(explainInterruption(formatText("state-password-exists"))));
   return { ...result, recoveryCode: result.recoveryCode ?? recoveryCode };
 }
 
@@ -270,12 +269,10 @@ export async function recover(
   earlier?: CompletedReset,
 ): Promise<CompletedReset> {
   const { username, canRecover } = await post("recovery/start", { email });
-  if (!canRecover) throw new FormError("This service needs a confirmation by e-mail for that.");
+  if (!canRecover) throw new FormError(formatText("error-recovery-needs-link"));
   if (earlier?.username === username && earlier.oldCode === oldCode) {
     if (earlier.password === password) return earlier;
-    throw new FormError(
-      "An earlier submission has used this recovery code. Enter the password of that submission, or the new code.",
-    );
+    throw new FormError(formatText("error-recovery-code-used"));
   }
   await checkNewPassword(password, email);
   const recoveryCode = await resetByCode(username, oldCode, password).catch(
@@ -309,7 +306,7 @@ export async function replaceRecoveryCode(username: string, password: string) {
     return { recoveryCode, codeSerial };
   } catch (error) {
     if (!hasCode(error, "outcome_unknown")) reportOutcome(false);
-    return explainUnknownOutcome("Your recovery code may have been replaced.")(error);
+    return explainUnknownOutcome(formatText("state-code-may-be-replaced"))(error);
   }
 }
 

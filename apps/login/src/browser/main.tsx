@@ -1,10 +1,11 @@
 import { render } from "preact";
 
-import type { Page, PageData } from "../protocol.js";
+import type { Page } from "../protocol.js";
 import { setReturnPath } from "./api.js";
 import { setRangeService } from "./breaches.js";
-import { Flow, Form, ServiceName, View } from "./components.js";
+import { Flow, Form, View } from "./components.js";
 import { loadClient, logOut } from "./flows.js";
+import { pageData } from "./page-data.js";
 import { AccountPage } from "./pages/account.js";
 import { SaveCodePage, SecondFactorPage } from "./pages/completion.js";
 import { FactorsPage } from "./pages/factors.js";
@@ -17,9 +18,10 @@ import {
   SignUpPage,
 } from "./pages/login.js";
 import { ConsentPage, SessionsPage } from "./pages/sessions.js";
+import { formatText } from "./texts.js";
 
 function LogoutForm({ returnUrl = "/logged-out" }: { returnUrl?: string }) {
-  return <Form button="Log out" onSubmit={() => logOut().then(() => returnUrl)} />;
+  return <Form button={formatText("log-out")} onSubmit={() => logOut().then(() => returnUrl)} />;
 }
 
 function renderPage(page: Page) {
@@ -50,10 +52,10 @@ function renderPage(page: Page) {
       return <ConsentPage {...page} />;
     case "logout":
       return (
-        <View title="Log out?">
+        <View title={formatText("logout-title")}>
           <LogoutForm returnUrl={page.returnUrl} />
           <Form
-            button="Stay logged in"
+            button={formatText("logout-cancel")}
             variant="secondary"
             onSubmit={() => Promise.resolve(page.returnUrl ?? "/account")}
           />
@@ -61,24 +63,23 @@ function renderPage(page: Page) {
       );
     case "logged-out":
       return (
-        <View title="You are logged out">
-          <p>You can close this page.</p>
-          <a href="/account">Log in</a>
+        <View title={formatText("logged-out-title")}>
+          <p>{formatText("close-page")}</p>
+          <a href="/account">{formatText("log-in")}</a>
         </View>
       );
     case "message":
       return (
-        <View title={page.title}>
-          <p>{page.text}</p>
+        <View title={formatText(page.title)}>
+          <p>{formatText(page.text, { details: page.details ?? "" })}</p>
           {page.canLogOut && <LogoutForm />}
-          <a href="/account">Go to your account</a>
+          <a href="/account">{formatText("go-to-account")}</a>
         </View>
       );
   }
 }
 
-const dataElement = document.querySelector("meta[name=page-data]") as HTMLMetaElement;
-const { serviceName, page, breachedPasswords } = JSON.parse(dataElement.content) as PageData;
+const { serviceName, logoUrl, page, breachedPasswords } = pageData;
 setRangeService(breachedPasswords);
 setReturnPath("returnPath" in page ? page.returnPath : location.search);
 // A reload must continue this request. It must not start another.
@@ -90,9 +91,15 @@ if (["login", "recover", "link"].includes(page.name) || "action" in page) {
   loadClient().catch(() => undefined);
 }
 render(
-  <ServiceName.Provider value={serviceName}>
-    <header>{serviceName}</header>
+  <>
+    {logoUrl ? (
+      <header class="logo">
+        <img src={logoUrl} alt={serviceName} />
+      </header>
+    ) : (
+      <header>{serviceName}</header>
+    )}
     <Flow>{renderPage(page)}</Flow>
-  </ServiceName.Provider>,
+  </>,
   document.body,
 );

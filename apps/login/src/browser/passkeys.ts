@@ -6,6 +6,7 @@ import type {
   PasskeyRequestOptions,
 } from "../protocol-factors.js";
 import { FormError } from "./api.js";
+import { formatText } from "./texts.js";
 
 export async function createPasskey(options: PasskeyCreationOptions) {
   const publicKey = {
@@ -37,14 +38,14 @@ export async function signWithPasskey(options: PasskeyRequestOptions) {
 }
 
 async function runCeremony(request: () => Promise<Credential | null>) {
-  if (!("PublicKeyCredential" in window)) throw new FormError("This browser supports no passkeys.");
+  if (!("PublicKeyCredential" in window)) throw new FormError(formatText("passkey-unsupported"));
   const credential = await request().catch((error: unknown) => {
     if (!(error instanceof DOMException)) throw error;
     if (error.name === "InvalidStateError") {
-      throw new FormError("Your account already has a passkey on this device or key.");
+      throw new FormError(formatText("passkey-exists"));
     }
   });
-  if (!credential) throw new FormError("No passkey or security key answered. Try again.");
+  if (!credential) throw new FormError(formatText("passkey-no-answer"));
   return credential as PublicKeyCredential;
 }
 

@@ -11,6 +11,7 @@ export interface ReceivedMessage {
   to: string;
   subject: string;
   text: string;
+  html?: string;
 }
 
 /** An SMTP server on loopback that keeps the latest messages in memory and delivers none. */
@@ -24,8 +25,9 @@ export class Inbox {
       const to = envelope.rcptTo[0]?.address ?? "";
       buffer(stream)
         .then((bytes) => PostalMime.parse(bytes))
-        .then(({ subject = "", text = "" }) => {
-          if (this.messages.push({ to, subject, text }) > MAX_MESSAGE_COUNT) this.messages.shift();
+        .then(({ subject = "", text = "", html }) => {
+          if (this.messages.push({ to, subject, text, ...(html && { html }) }) > MAX_MESSAGE_COUNT)
+            this.messages.shift();
           callback();
         }, callback);
     },

@@ -17,6 +17,10 @@ export interface ConfigFile {
   administration?: { tokens: object[] };
   webhooks?: object[];
   rateLimits?: Record<string, number>;
+  attempts?: Record<string, unknown>;
+  trustedProxies?: string[];
+  brandingDirectory?: string;
+  languages?: string[];
   legacy?: { migrationKeyFile: string; table: string; decoyFraction?: number };
 }
 

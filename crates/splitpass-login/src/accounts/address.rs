@@ -27,18 +27,18 @@ pub fn normalize_address(text: &str) -> Option<String> {
     (address.encode_utf16().count() <= MAX_ADDRESS_LENGTH).then_some(address)
 }
 
-/// Returns why no mail can reach a normalized address, if so. A login needs no mail, so an imported
-/// user with such an address keeps the account.
+/// Returns the key of the text that says why no mail can reach a normalized address, if so. A login
+/// needs no mail, so an imported user with such an address keeps the account.
 pub fn find_address_problem(address: &str) -> Option<&'static str> {
     let (local_part, domain) = address.split_once('@')?;
     if address.contains("..") {
-        Some("An address cannot have two dots in a row.")
+        Some("error-address-double-dot")
     } else if [local_part, domain].iter().any(|part| part.starts_with('.') || part.ends_with('.')) {
-        Some("An address cannot have a dot at its start, at its end or next to the @.")
+        Some("error-address-outer-dot")
     } else if local_part.len() > MAX_LOCAL_PART_BYTES {
-        Some("The part before the @ is too long.")
+        Some("error-address-length")
     } else if !DOMAIN_PATTERN.is_match(domain) {
-        Some("The part after the @ must be a domain, such as example.com.")
+        Some("error-address-domain")
     } else {
         None
     }

@@ -32,6 +32,8 @@ pub enum EventType {
     ReportedWrongPassword,
     ReportedThrottled,
     ReportedUnavailable,
+    /// No login of the same source has followed the lookup of the username.
+    UnfinishedLogin,
     WrongLegacyPassword,
     SuspendedLogin,
     /// The password was correct.
@@ -111,6 +113,7 @@ impl EventType {
             Self::ReportedWrongPassword
             | Self::ReportedThrottled
             | Self::ReportedUnavailable
+            | Self::UnfinishedLogin
             | Self::WrongLegacyPassword
             | Self::WrongFactor
             | Self::SuspendedLogin => EventCategory::Failures,

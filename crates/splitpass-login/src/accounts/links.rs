@@ -106,7 +106,7 @@ pub async fn create_address_link(
         let key = key.to_string();
         quotas.add(&key, &(), LINK_LIFETIME_MS, None).await?;
         if quotas.increment_counter(&key).await? > Some(limit as i64) {
-            let detail = "Too many links were requested for this address. Try again in an hour.";
+            let detail = "error-too-many-links";
             return Err(ApiError::new(ErrorCode::RateLimited).with_detail(detail));
         }
     }

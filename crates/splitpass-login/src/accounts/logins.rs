@@ -202,7 +202,7 @@ pub async fn lock_browser(
 /// Refuses a login that began before a logout at `logout_time`.
 pub fn check_logout_time(login: &VerifiedLogin, logout_time: i64) -> Result<(), ApiError> {
     if login.challenge_time < logout_time && logout_time <= get_time_ms() + MAX_CLOCK_SKEW_MS {
-        let detail = "You were logged out during this login. Log in again.";
+        let detail = "error-logged-out";
         return Err(ApiError::new(ErrorCode::LoginRequired).with_detail(detail));
     }
     Ok(())

@@ -106,8 +106,8 @@ impl AccountStore {
         }
     }
 
-    /// Logs and counts an event that has been stored.
-    pub(super) fn report_event(&self, id: Option<&str>, kind: EventType, origin: &EventOrigin) {
+    /// Logs and counts an event, without storing it.
+    pub fn report_event(&self, id: Option<&str>, kind: EventType, origin: &EventOrigin) {
         let (kind, source, client): (&str, _, _) = (kind.into(), &origin.source, &origin.client_id);
         match id.map(|id| self.derive_pseudonym(id)) {
             Some(pseudonym) => {
@@ -225,12 +225,20 @@ impl AccountTransaction<'_> {
     /// Deletes a locked account with its sessions, links, factors and events. The cleanup does the rest
     /// after `cleanup_delay_ms`.
     pub async fn delete(&self, account: &Account, cleanup_delay_ms: i64) -> Result<()> {
-        let sql = "UPDATE accounts SET email = NULL, cleanup_time = $2 WHERE id = $1";
+        let sql =
+            "UPDATE accounts SET email = NULL, language = NULL, cleanup_time = $2 WHERE id = $1";
         self.execute(sql, params![&account.id, get_time_ms() + cleanup_delay_ms]).await?;
         self.delete_links(&account.email).await?;
         Store::new(self, "password-login").delete(&account.id).await?;
         crate::factors::delete_factors(self, &account.id).await?;
         self.delete_history(&account.id).await
+    }
+
+    /// Sets the language of an account's notices, unless it has one and `replaces` is `false`.
+    pub async fn set_language(&self, account: &Account, tag: &str, replaces: bool) -> Result<()> {
+        let sql = "UPDATE accounts SET language = $2
+            WHERE id = $1 AND (language IS NULL OR (language <> $2 AND $3 = 1))";
+        self.execute(sql, params![&account.id, tag, replaces]).await.map(drop)
     }
 
     /// Deletes an unfinished sign-up of `email`, and returns whether that address is free.

@@ -7,6 +7,7 @@ use super::new_passwords::flag_accounts;
 use super::search::IdentifierKind;
 use super::{Context, EVENT_SOURCE, Error, Output, Result};
 use crate::accounts::{Account, AccountTransaction, EventType, find_address_problem};
+use crate::branding::format_english;
 use crate::database::params;
 use crate::factors::remove_factors;
 
@@ -129,7 +130,7 @@ fn parse_new_address(text: &str) -> Result<String> {
     let email = (IdentifierKind::Email.normalize(text))
         .map_err(|expected| Error::InvalidRequest(format!("{text:?} is not {expected}")))?;
     match find_address_problem(&email) {
-        Some(problem) => Err(Error::InvalidRequest(format!("NEW is invalid. {problem}"))),
+        Some(key) => Err(Error::InvalidRequest(format!("NEW is invalid. {}", format_english(key)))),
         None => Ok(email),
     }
 }

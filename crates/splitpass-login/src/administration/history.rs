@@ -10,6 +10,7 @@ use crate::accounts::session_list::list_browser_sessions;
 use crate::accounts::{Account, EventCategory, list_events};
 use crate::database::Database;
 use crate::factors::list_factors;
+use crate::mail::find_language;
 use crate::oidc::list_offline_grants;
 use crate::time::{format_time, get_time_ms};
 
@@ -38,6 +39,7 @@ async fn describe_account(
         (&context.store.database, context.get_cluster().await?.get_document());
     let username = Username::parse(&account.username).map_err(anyhow::Error::from)?;
     let password_time = (account.password_time > 0).then(|| format_time(account.password_time));
+    let language = find_language(database, &account.email).await?;
     let summary: Record = vec![
         ("email", json!(account.email)),
         ("subject", json!(account.id)),
@@ -49,6 +51,7 @@ async fn describe_account(
         ("recovery_code_saved", json!(account.codes.created > 0 && account.codes.is_saved())),
         ("password_time", json!(password_time)),
         ("new_password_required", json!(account.is_new_password_required)),
+        ("language", json!(language)),
     ];
     let mut lists = list_devices(database, &account.id, limit).await?;
     for category in EventCategory::iter() {

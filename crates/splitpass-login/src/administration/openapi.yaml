@@ -349,7 +349,7 @@ components:
       type: object
       required:
         [email, subject, pseudonym, username, audit_account_id, state, email_verified,
-         recovery_code_saved, password_time, new_password_required, factors, sessions,
+         recovery_code_saved, password_time, new_password_required, language, factors, sessions,
          offline_grants, logins, failures, links, changes]
       properties:
         email: { type: string }
@@ -365,6 +365,7 @@ components:
           format: date-time
           description: When the password was set, if that is known
         new_password_required: { type: boolean }
+        language: { type: [string, "null"], description: The language of its notices }
         factors: { type: array, items: { $ref: "#/components/schemas/Factor" } }
         sessions: { type: array, items: { $ref: "#/components/schemas/Session" } }
         offline_grants: { type: array, items: { $ref: "#/components/schemas/OfflineGrant" } }

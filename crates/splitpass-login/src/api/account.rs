@@ -160,13 +160,13 @@ pub(super) async fn request_address(
     let (mut transaction, account) = begin_with_password(&service, &browser, &login).await?;
     let account = account.ok_or(ErrorCode::InvalidCredentials)?;
     if email == account.email {
-        let detail = "Your account already has this address.";
+        let detail = "error-address-unchanged";
         return Err(ApiError::new(ErrorCode::InvalidAddress).with_detail(detail));
     }
     // With the address, a thief of the password would also take away the owner's recovery.
     require_mail_permit(&transaction, &browser, &account).await?;
     // The link goes to a taken address too. Only its reader then learns that it is taken.
-    let token = add_address_message(&mut transaction, &email).await?;
+    let token = add_address_message(&mut transaction, &email, &browser.language).await?;
     links::create_address_link(&transaction, &token, &account, &email).await?;
     transaction.add_event(Some(&account.id), EventType::AddressLinkRequested);
     transaction.commit().await?;
@@ -183,8 +183,8 @@ pub(super) async fn delete_account(
     let (mut transaction, account) = begin_with_password(&service, &browser, &login).await?;
     if let Some(account) = account {
         authorize_change(&service, &transaction, &browser, &account).await?;
-        transaction.delete(&account, DELETION_CLEANUP_DELAY_MS).await?;
         add_notice(&mut transaction, &account.email, Template::Deleted).await?;
+        transaction.delete(&account, DELETION_CLEANUP_DELAY_MS).await?;
         transaction.add_event(Some(&account.id), EventType::Deleted);
     }
     if let Some(id) = request.deletion_id {

@@ -42,6 +42,7 @@ pub(super) async fn request_mail(
         return_path: ReturnPath::from(return_path),
         source,
         client_id: browser.client_id,
+        language: Some(browser.language),
     };
     add_link_request(&mut transaction, request).await?;
     transaction.commit().await?;

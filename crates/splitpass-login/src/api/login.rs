@@ -20,6 +20,7 @@ use crate::accounts::session_list::record_provider_reset;
 use crate::accounts::{
     Account, AccountSummary, AccountTransaction, EventType, VerifiedLogin, look_up_login,
 };
+use crate::attempts::AdmittedBrowser;
 use crate::database::params;
 use crate::error::{ApiError, ErrorCode};
 use crate::factors::{FactorPrompt, PendingLogin};
@@ -95,9 +96,11 @@ enum Admission {
 
 pub(super) async fn look_up(
     State(service): ServiceState,
+    browser: AdmittedBrowser,
     Body(request): Body<AddressRequest>,
 ) -> Reply<LookupReply> {
     let (username, is_legacy) = look_up_login(&service, &parse_address(&request.email)?).await?;
+    service.attempts.record_start(browser, &username);
     let challenge = service.accounts.cluster.create_challenge();
     Ok(Json(LookupReply { username, is_legacy, challenge }))
 }
@@ -108,6 +111,7 @@ pub(super) async fn create_challenge(State(service): ServiceState) -> Json<Chall
 
 pub(super) async fn start_recovery(
     State(service): ServiceState,
+    browser: AdmittedBrowser,
     Body(request): Body<AddressRequest>,
 ) -> Reply<Value> {
     let (state, database) = (&service.accounts, &service.database);
@@ -116,6 +120,7 @@ pub(super) async fn start_recovery(
     let sql =
         "UPDATE accounts SET is_change_pending = 0 WHERE username = $1 AND is_change_pending = 1";
     database.execute(sql, params![&username]).await?;
+    service.attempts.record_start(browser, &username);
     Ok(Json(json!({ "username": username, "canRecover": !state.cluster.is_change_required() })))
 }
 
@@ -137,7 +142,7 @@ pub(super) async fn report_failure(
 
 pub(super) async fn check_legacy_password(
     State(service): ServiceState,
-    browser: Browser,
+    AdmittedBrowser(browser): AdmittedBrowser,
     Body(request): Body<LegacyRequest>,
 ) -> Reply<Value> {
     let (state, password) = (&service.accounts, Zeroizing::new(request.password));
@@ -188,12 +193,14 @@ pub(super) async fn log_in(
             match Box::pin(admission).await? {
                 Admission::Session(new_session) => new_session,
                 Admission::Pending(it) => {
+                    service.attempts.record_login(browser.source, &login.username);
                     return Ok(Json(json!({ "factorPrompt": it })).into_response());
                 }
             }
         }
     };
     new_session.report(store, &browser);
+    service.attempts.record_login(browser.source, &login.username);
 
     let NewSession { session, codes, .. } = &new_session;
     // A renewed session may have expired grants, which only the longer redemption deletes.
@@ -298,6 +305,8 @@ async fn apply_login(
         link = Some(claimed_link);
     }
     logins::check_logout_time(login, account.logout_time)?;
+    // A thief of the password must not make the notices unreadable for the mailbox's owner.
+    transaction.set_language(account, &browser.language, link.is_some()).await?;
     let claims = &login.certified.statement;
     let has_password_link = link.as_ref().is_some_and(|link| link.purpose == LinkPurpose::Password);
     let is_reset_after_loss = account.generation == login.get_generation()

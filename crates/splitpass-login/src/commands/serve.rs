@@ -14,7 +14,7 @@ use crate::jobs::repeat_job;
 use crate::log::log_error;
 use crate::secrets::Secrets;
 use crate::service::Service;
-use crate::{accounts, oidc, webhooks};
+use crate::{accounts, attempts, oidc, webhooks};
 
 /// Serves until SIGTERM or SIGINT, and reloads on SIGHUP.
 pub async fn serve(config: Config, config_path: &Path) -> anyhow::Result<()> {
@@ -30,6 +30,7 @@ pub async fn serve(config: Config, config_path: &Path) -> anyhow::Result<()> {
     let mut tasks = Vec::from_iter(administration::start_server(&server).await?);
     tasks.extend([
         tokio::spawn(accounts::run_jobs(Arc::clone(&service))),
+        tokio::spawn(attempts::run_job(Arc::clone(&service))),
         tokio::spawn(oidc::run_jobs(Arc::clone(&service))),
         tokio::spawn(webhooks::run_jobs(Arc::clone(&service))),
         tokio::spawn(poll_clients(Arc::clone(&service))),

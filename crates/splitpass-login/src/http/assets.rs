@@ -1,11 +1,14 @@
 //! The page's files, in memory. Each name has a hash of its contents.
 
 use std::collections::HashMap;
+use std::io::Read as _;
 use std::path::Path;
 
 use anyhow::Context as _;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use flate2::Compression;
+use flate2::read::GzEncoder;
 use http::header::{ACCEPT_ENCODING, CACHE_CONTROL, CONTENT_ENCODING, CONTENT_TYPE, VARY};
 use http::{HeaderMap, HeaderValue};
 
@@ -52,6 +55,14 @@ pub fn accepts_encoding(headers: &HeaderMap, encoding: &str) -> bool {
         let weight = parameter.trim().strip_prefix("q=").and_then(|text| text.parse::<f32>().ok());
         name.trim().eq_ignore_ascii_case(encoding) && weight != Some(0.0)
     })
+}
+
+pub fn compress_with_gzip(bytes: &[u8]) -> Bytes {
+    let mut output = Vec::new();
+    GzEncoder::new(bytes, Compression::default())
+        .read_to_end(&mut output)
+        .expect("a slice can be read");
+    output.into()
 }
 
 #[cfg(test)]

@@ -11,6 +11,8 @@ use http::{HeaderMap, HeaderValue};
 use percent_encoding::percent_decode;
 
 use crate::config::Config;
+use crate::oidc::rules::AUTHORIZATION_PATH;
+use crate::pages::find_parameter;
 use crate::secrets::hash_secret;
 use crate::service::Service;
 
@@ -25,6 +27,8 @@ pub struct Browser {
     pub session_cookie: Option<String>,
     /// The existing client for which the page says that it was opened. It only labels events.
     pub client_id: Option<String>,
+    /// One of the key `languages`.
+    pub language: String,
 }
 
 /// A cookie that scripts cannot read and, over HTTPS, that no other host can set.
@@ -33,6 +37,8 @@ pub enum Cookie {
     /// Identifies a browser to its session, its links and its permits.
     Browser,
     Session,
+    /// Keeps the choice of `ui_locales` for the following pages.
+    Language,
 }
 
 impl Browser {
@@ -40,12 +46,31 @@ impl Browser {
         let read_value = |cookie: Cookie| find_cookie(headers, cookie.get_name(&service.config));
         let client_id = (headers.get("login-client"))
             .map(|value| percent_decode(value.as_bytes()).decode_utf8_lossy().into_owned());
+        let languages = &service.config.languages;
+        let language = (languages.find(read_value(Cookie::Language).as_deref()))
+            .or_else(|| languages.find_accepted(headers));
         Self {
             source,
+            language: language.unwrap_or(languages.get_default()).to_owned(),
             browser_secret: read_value(Cookie::Browser),
             session_cookie: read_value(Cookie::Session),
             client_id: client_id.filter(|id| service.oidc.has_client(id)),
         }
+    }
+
+    /// Applies the `ui_locales` of a navigation, and returns a value of `Set-Cookie` if that changes
+    /// the choice. An authorization request without one ends the choice of an earlier one.
+    pub fn select_language(&mut self, config: &Config, head: &Parts) -> Option<HeaderValue> {
+        let (languages, list) = (&config.languages, find_parameter(head.uri.query(), "ui_locales"));
+        if let Some(tag) = languages.find(list.iter().flat_map(|it| it.split_ascii_whitespace())) {
+            tag.clone_into(&mut self.language);
+            return Some(Cookie::Language.format(config, tag, None));
+        }
+        (head.uri.path() == AUTHORIZATION_PATH).then_some(())?;
+        find_cookie(&head.headers, Cookie::Language.get_name(config))?;
+        let tag = languages.find_accepted(&head.headers).unwrap_or(languages.get_default());
+        tag.clone_into(&mut self.language);
+        Some(Cookie::Language.format(config, "", Some(Duration::ZERO)))
     }
 
     /// Returns what the database stores for this browser.
@@ -74,6 +99,8 @@ impl Cookie {
             (Self::Browser, false) => "login-browser",
             (Self::Session, true) => "__Host-login-session",
             (Self::Session, false) => "login-session",
+            (Self::Language, true) => "__Host-login-language",
+            (Self::Language, false) => "login-language",
         }
     }
 }

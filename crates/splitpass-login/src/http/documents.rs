@@ -1,6 +1,5 @@
 //! The page's document, `cluster.json`, and the security headers that depend on it.
 
-use std::io::Read as _;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -8,8 +7,7 @@ use anyhow::Context as _;
 use arc_swap::ArcSwap;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use flate2::Compression;
-use flate2::read::GzEncoder;
+
 use http::header::{self, HeaderName};
 use http::request::Parts;
 use http::{HeaderMap, HeaderValue};
@@ -18,8 +16,9 @@ use serde_json::{Value, json};
 use splitpass_protocol::THRESHOLD;
 use url::{Host, Url};
 
-use super::assets::{IMMUTABLE, accepts_encoding};
+use super::assets::{IMMUTABLE, accepts_encoding, compress_with_gzip};
 use crate::accounts::ClusterFile;
+use crate::branding::Language;
 use crate::config::{Config, read_text_file};
 use crate::pages::Page;
 use crate::service::Service;
@@ -41,8 +40,8 @@ struct ClusterView {
     gzipped_json: Bytes,
     query: String,
     policy: HeaderValue,
-    /// The document before and after the page's data.
-    halves: (String, String),
+    /// For each language, the document before and after the page's data.
+    halves: Vec<[String; 2]>,
 }
 
 impl Documents {
@@ -50,17 +49,20 @@ impl Documents {
         let path = directory.join("index.html");
         let template = read_text_file(&path)?;
         anyhow::ensure!(template.contains("PAGE_DATA"), "{} is not the login page", path.display());
-        let view =
-            ClusterView::new(&template, &service.config, service.accounts.cluster.get_document());
+        let view = ClusterView::new(&template, service, service.accounts.cluster.get_document());
         Ok(Self { template, view: ArcSwap::from_pointee(view) })
     }
 
-    pub fn render_page(&self, service: &Service, page: &Page) -> String {
+    pub fn render_page(&self, service: &Service, page: &Page, language: &str) -> String {
         let mut data = json!({ "serviceName": service.config.name, "page": page });
         if let Some(range_service) = &service.config.breached_passwords {
             data["breachedPasswords"] = json!(range_service);
         }
-        let (start, end) = &self.get_view(service).halves;
+        if let Some(url) = &service.branding.logo_url {
+            data["logoUrl"] = json!(url);
+        }
+        let view = self.get_view(service);
+        let [start, end] = &view.halves[service.branding.find_language_index(language)];
         [start.as_str(), &escape_html(&data.to_string()), end].concat()
     }
 
@@ -100,14 +102,15 @@ impl Documents {
         if Arc::ptr_eq(&view.file, &file) {
             return view;
         }
-        let view = Arc::new(ClusterView::new(&self.template, &service.config, file));
+        let view = Arc::new(ClusterView::new(&self.template, service, file));
         self.view.store(Arc::clone(&view));
         view
     }
 }
 
 impl ClusterView {
-    fn new(template: &str, config: &Config, file: Arc<ClusterFile>) -> Self {
+    fn new(template: &str, service: &Service, file: Arc<ClusterFile>) -> Self {
+        let Service { config, branding, .. } = service;
         let document = serde_json::from_str(&file.json).expect("the cluster's JSON is valid");
         let range_source = (config.breached_passwords.iter())
             .map(|it| format!(" {}", it.range_url.origin().ascii_serialization()))
@@ -126,15 +129,16 @@ impl ClusterView {
             half.replace("OPERATOR_SOURCES", &format!("{sources}{range_source}"))
         };
         let json = document.to_string();
-        let mut gzipped_json = Vec::new();
-        (GzEncoder::new(json.as_bytes(), Compression::default()).read_to_end(&mut gzipped_json))
-            .expect("a slice can be read");
         let (start, end) = template.split_once("PAGE_DATA").expect("`Documents::read` checks it");
+        let translate = |language: &Language| {
+            [start, end]
+                .map(|half| branding.fill_in_document(&fill_in(half), language, &config.name))
+        };
         Self {
-            halves: (fill_in(start), fill_in(end)),
+            halves: branding.languages.iter().map(translate).collect(),
             policy: policy.try_into().expect("each source is ASCII"),
+            gzipped_json: compress_with_gzip(json.as_bytes()),
             json: json.into(),
-            gzipped_json: gzipped_json.into(),
             query,
             file,
         }

@@ -13,6 +13,7 @@ mod relay;
 mod requests;
 mod server;
 
+pub use self::assets::{IMMUTABLE, accepts_encoding, compress_with_gzip};
 pub use self::browser::{Browser, Cookie, find_cookie, format_cookie};
 pub use self::client::HttpClient;
 pub use self::connections::{CLOSE_TIMEOUT, load_tls_acceptor};

@@ -81,7 +81,11 @@ pub async fn serve_request(
     let (kind, uri, method) = (classify_request(&head), head.uri.clone(), head.method.clone());
     let has_origin = head.headers.contains_key(header::ORIGIN);
     let source = find_source(server, peer.address, &head.headers);
-    let browser = Browser::new(&server.service, source, &head.headers);
+    let mut browser = Browser::new(&server.service, source, &head.headers);
+    let language_cookie = match kind {
+        Kind::SessionPage | Kind::Other => browser.select_language(&server.service.config, &head),
+        _ => None,
+    };
     let mut response = match admit_request(server, kind, &head, (peer, source)) {
         None => run_handler(server, kind, (head, body), &browser).await,
         Some(refusal) => {
@@ -108,6 +112,9 @@ pub async fn serve_request(
         render_page(server, Arc::unwrap_or_clone(page), &uri, &browser, &mut response);
     }
     let headers = response.headers_mut();
+    if let Some(cookie) = language_cookie {
+        headers.append(header::SET_COOKIE, cookie);
+    }
     headers.entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
     headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
     match kind {
@@ -209,6 +216,10 @@ fn admit_request(
         refusal.extensions_mut().insert(Overloaded);
         return Some(refusal);
     }
+    // The page then reaches the operators directly, whose own limits apply.
+    if kind == Kind::Relay && !server.service.attempts.admit_relay_request(source) {
+        return Some(StatusCode::TOO_MANY_REQUESTS.into_response());
+    }
     let origin = head.headers.get(header::ORIGIN);
     if kind == Kind::Api && origin.is_none_or(|origin| *origin != server.service.config.origin) {
         return Some(ErrorCode::ForbiddenOrigin.into_response());
@@ -282,16 +293,11 @@ async fn read_body(kind: Kind, body: Incoming) -> Option<Bytes> {
 
 fn describe_error(code: ErrorCode, can_log_out: bool) -> Page {
     let (title, text) = match code {
-        ErrorCode::InvalidRequest => ("This request failed", "It is malformed or too large."),
-        ErrorCode::RateLimited => (
-            "Too many requests",
-            "There were too many requests from your network. Try again in a minute.",
-        ),
-        _ => {
-            ("Temporarily unavailable", "The service has a problem. Reload this page in a minute.")
-        }
+        ErrorCode::InvalidRequest => ("failed-title", "failed-malformed"),
+        ErrorCode::RateLimited => ("rate-limited-title", "rate-limited-text"),
+        _ => ("unavailable-title", "unavailable-text"),
     };
-    Page::Message { title, text: text.to_owned(), can_log_out }
+    Page::Message { title, text, details: None, can_log_out }
 }
 
 fn render_page(
@@ -306,7 +312,7 @@ fn render_page(
         let client_id = find_parameter(uri.query(), "client");
         *application = client_id.and_then(|id| service.oidc.find_application(&id));
     }
-    *response.body_mut() = server.documents.render_page(service, &page).into();
+    *response.body_mut() = server.documents.render_page(service, &page, &browser.language).into();
     let headers = response.headers_mut();
     headers.remove(header::CONTENT_LENGTH);
     headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("text/html; charset=utf-8"));
@@ -346,8 +352,8 @@ fn observe_response(
 }
 
 pub async fn show_missing_page() -> (StatusCode, Page) {
-    let text = "Check the address.".to_owned();
-    (StatusCode::NOT_FOUND, Page::Message { title: "Page not found", text, can_log_out: false })
+    let (title, text) = ("not-found-title", "not-found-text");
+    (StatusCode::NOT_FOUND, Page::Message { title, text, details: None, can_log_out: false })
 }
 
 impl SourceLimits {

@@ -7,7 +7,7 @@ use futures::StreamExt as _;
 use futures::stream::FuturesUnordered;
 use lettre::address::Envelope;
 use lettre::message::header::{ContentType, HeaderName, HeaderValue};
-use lettre::message::{Mailbox, MessageBuilder};
+use lettre::message::{Mailbox, MessageBuilder, MultiPart};
 
 use super::outbox::{Content, Lease, LinkRequest, MailKind, Message, lease_messages};
 use super::smtp::{Failure, SmtpClient};
@@ -15,6 +15,7 @@ use super::smtp_url::SmtpOptions;
 use super::templates::Template;
 use crate::accounts::links::{self, LINK_LIFETIME_MS, Link, LinkPurpose};
 use crate::accounts::{Account, EventOrigin, EventType, create_uuid};
+use crate::branding::RenderedMail;
 use crate::config::Config;
 use crate::log::log_error;
 use crate::metrics::{LabeledCounter, Metrics};
@@ -46,7 +47,7 @@ impl Mailer {
         })
     }
 
-    async fn send(&self, to: &str, (subject, body): (String, String)) -> Result<(), Failure> {
+    async fn send(&self, to: &str, mail: RenderedMail) -> Result<(), Failure> {
         let build_message = || {
             let recipient: lettre::Address = to.parse()?;
             let envelope = Envelope::new(Some(self.sender.email.clone()), vec![recipient.clone()])?;
@@ -55,12 +56,16 @@ impl Mailer {
                 .from(self.sender.clone())
                 .to(recipient.into())
                 .envelope(envelope)
-                .subject(subject)
+                .subject(mail.subject)
                 .message_id(Some(format!("<{}@{}>", create_uuid(), self.sender.email.domain())))
                 .raw_header(HeaderValue::new(automatic, "auto-generated".to_owned()))
-                .header(lettre::message::header::MIME_VERSION_1_0)
-                .header(ContentType::TEXT_PLAIN);
-            anyhow::Ok(builder.body(body)?)
+                .header(lettre::message::header::MIME_VERSION_1_0);
+            anyhow::Ok(match mail.html {
+                Some(html) => {
+                    builder.multipart(MultiPart::alternative_plain_html(mail.text, html))?
+                }
+                None => builder.header(ContentType::TEXT_PLAIN).body(mail.text)?,
+            })
         };
         // The library's error could quote the address.
         let error = |_| Failure { error: anyhow!("the recipient is invalid"), is_permanent: true };
@@ -124,11 +129,14 @@ async fn deliver_message(service: &Service, lease: &Lease) -> anyhow::Result<()>
         }
         Content::Composed(message) => message,
     };
-    if let Some(Message { to, template, retry_path }) = message {
+    if let Some(Message { to, template, retry_path, language }) = message {
+        // The link may be opened in a browser with other preferences.
+        let tag = language.as_deref().filter(|tag| *tag != config.languages.get_default());
+        let query = tag.map(|tag| format!("?ui_locales={tag}")).unwrap_or_default();
         // A fragment reaches no server log and no Referer header.
-        let url = retry_path.map(|path| format!("{}/link#{token}{path}", config.origin));
-        let texts = template.render(&config.name, &config.origin, url.as_deref());
-        let result = mailer.send(&to, texts).await;
+        let url = retry_path.map(|path| format!("{}/link{query}#{token}{path}", config.origin));
+        let mail = service.branding.render_mail(template, tag, url.as_deref())?;
+        let result = mailer.send(&to, mail).await;
         let outcome = if result.is_ok() { "sent" } else { "lost" };
         if let Err(Failure { error, is_permanent }) = result {
             let lifetime_ms = if url.is_some() { LINK_LIFETIME_MS } else { NOTICE_LIFETIME_MS };
@@ -149,7 +157,7 @@ async fn compose_message(
     service: &Service,
     lease: &Lease,
     token: &str,
-    LinkRequest { kind, email, return_path, source, client_id }: LinkRequest,
+    LinkRequest { kind, email, return_path, source, client_id, language }: LinkRequest,
 ) -> anyhow::Result<Option<Message>> {
     let store = &service.accounts.store;
     let mut transaction = store.begin(EventOrigin { source, client_id }).await?;
@@ -181,7 +189,7 @@ async fn compose_message(
         is_claimed: false,
     };
     let has_link = links::create_link(&transaction, token, &link).await?;
-    let message = has_link.then_some(Message { to: email, template, retry_path });
+    let message = has_link.then_some(Message { to: email, template, retry_path, language });
     let is_replaced = lease.replace_content(&transaction, message.as_ref()).await?;
     ensure!(is_replaced, "another instance has composed the message");
     transaction.add_event(link.account_id.as_deref().filter(|_| has_link), event);

@@ -7,5 +7,7 @@ mod smtp_url;
 mod templates;
 
 pub use self::delivery::{Mailer, deliver_messages};
-pub use self::outbox::{LinkRequest, MailKind, add_address_message, add_link_request, add_notice};
+pub use self::outbox::{
+    LinkRequest, MailKind, add_address_message, add_link_request, add_notice, find_language,
+};
 pub use self::templates::Template;

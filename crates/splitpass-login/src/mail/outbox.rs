@@ -32,6 +32,8 @@ pub struct LinkRequest {
     pub return_path: ReturnPath,
     pub source: String,
     pub client_id: Option<String>,
+    /// That of the requesting page. Earlier releases stored none.
+    pub language: Option<String>,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -41,6 +43,7 @@ pub(super) struct Message {
     pub template: Template,
     /// Present if the message has a link: the page that gives a new one after its expiry.
     pub retry_path: Option<String>,
+    pub language: Option<String>,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -59,13 +62,24 @@ pub(super) struct Lease {
     pub request_time: i64,
 }
 
-/// Adds a message without a link.
+/// Returns the language of the notices to `email`, if its account has one.
+pub async fn find_language(
+    database: &Database,
+    email: &str,
+) -> Result<Option<String>, DatabaseError> {
+    let row =
+        database.query_optional("SELECT language FROM accounts WHERE email = $1", params![email]);
+    row.await?.map_or(Ok(None), |row| row.get(0))
+}
+
+/// Adds a message without a link, in the language of the account with the address `to`.
 pub async fn add_notice(
     transaction: &mut AccountTransaction<'_>,
     to: &str,
     template: Template,
 ) -> Result<(), DatabaseError> {
-    let message = Message { to: to.to_owned(), template, retry_path: None };
+    let language = find_language(transaction, to).await?;
+    let message = Message { to: to.to_owned(), template, retry_path: None, language };
     add_content(transaction, &message).await.map(drop)
 }
 
@@ -81,10 +95,11 @@ pub async fn add_link_request(
 pub async fn add_address_message(
     transaction: &mut AccountTransaction<'_>,
     to: &str,
+    language: &str,
 ) -> Result<String, ApiError> {
     refuse_if_full(transaction).await?;
-    let retry_path = Some("/account/address".to_owned());
-    let message = Message { to: to.to_owned(), template: Template::Address, retry_path };
+    let (retry_path, language) = (Some("/account/address".to_owned()), Some(language.to_owned()));
+    let message = Message { to: to.to_owned(), template: Template::Address, retry_path, language };
     let id = add_content(transaction, &message).await?;
     Ok(transaction.store.derive_link_token(&id))
 }

@@ -137,10 +137,7 @@ pub(super) async fn resume_authorization(
         Step::AskConsent(session) => {
             consent::create_page(&service, session, (&id, &request), return_path).into_response()
         }
-        Step::LogIn => {
-            let authorization_request = Some(text).filter(|text| is_short(text));
-            Page::Login { return_path, authorization_request }.into_response()
-        }
+        Step::LogIn => create_login_page(return_path, text, request),
     })
 }
 
@@ -271,14 +268,21 @@ async fn start_login(
         format_request_cookie(service, &id, Some(&key))
     };
     let response = match shows_form {
-        true => {
-            let return_path = ReturnPath::parse(&path);
-            Page::Login { return_path, authorization_request: Some(text).filter(|it| is_short(it)) }
-                .into_response()
-        }
+        true => create_login_page(ReturnPath::parse(&path), text, request),
         false => redirect_to(&path),
     };
     Ok(([(SET_COOKIE, cookie)], response).into_response())
+}
+
+/// `text` is the sealed `request`.
+fn create_login_page(
+    return_path: ReturnPath,
+    text: String,
+    request: AuthorizationRequest,
+) -> Response {
+    let authorization_request = Some(text).filter(|text| is_short(text));
+    Page::Login { return_path, authorization_request, login_hint: request.login_hint }
+        .into_response()
 }
 
 /// Returns whether a sealed request travels in its cookie and its page.
@@ -341,8 +345,9 @@ fn render_form(action: &str, fields: &[(&str, String)]) -> Response {
 }
 
 fn show_error(error: &OAuthError) -> Response {
-    let text = format!("Return to the application and try again. Details: {}", error.description);
-    let page = Page::Message { title: "This request failed", text, can_log_out: false };
+    let (title, text, details) =
+        ("failed-title", "failed-application", Some(error.description.to_string()));
+    let page = Page::Message { title, text, details, can_log_out: false };
     let mut response = (StatusCode::BAD_REQUEST, page).into_response();
     response.extensions_mut().insert(FailureCode(error.code.into()));
     response

@@ -128,7 +128,8 @@ impl Settings {
                 tracing::warn!(client = client.id, member, "a client has an unknown member");
             }
         }
-        let metadata = rules::discovery::build_metadata(&config.origin, &keys, &apis);
+        let metadata =
+            rules::discovery::build_metadata(&config.origin, &keys, &apis, &config.languages);
         Ok(Self {
             metadata_json: metadata.to_string().into(),
             key_set_json: keys.build_key_set().to_string().into(),

@@ -35,21 +35,22 @@ import {
 } from "./completion.js";
 import { ConfirmationView } from "./login.js";
 import { SecondFactorView } from "./second-factor.js";
+import { formatText, renderText } from "../texts.js";
 
 interface Props {
   account: AccountSummary;
 }
 
 const ACTIONS = {
-  password: { title: "Change your password", ActionForm: PasswordForm },
-  address: { title: "Change your e-mail address", ActionForm: AddressForm },
-  "recovery-code": { title: "Create a new recovery code", ActionForm: RecoveryCodeForm },
-  delete: { title: "Delete your account", ActionForm: DeleteForm },
+  password: { title: formatText("change-password-title"), ActionForm: PasswordForm },
+  address: { title: formatText("change-address-title"), ActionForm: AddressForm },
+  "recovery-code": { title: formatText("change-code-title"), ActionForm: RecoveryCodeForm },
+  delete: { title: formatText("delete-title"), ActionForm: DeleteForm },
 };
 
-function explainWrongPassword(error: unknown, message = "The password is wrong."): never {
+function explainWrongPassword(error: unknown, message = formatText("error-wrong-password")): never {
   if (hasCode(error, "invalid_credentials")) throw new FormError(message);
-  return explainThrottling('choose a new one with "Forgot your password?"')(error);
+  return explainThrottling(formatText("alternative-reset"))(error);
 }
 
 export function AccountPage(
@@ -65,8 +66,8 @@ export function AccountPage(
     <View title={title}>
       <ActionForm account={account} />
       <p class="links">
-        <a href="/account">Back to your account</a>
-        <a href="/forgot-password">Forgot your password?</a>
+        <a href="/account">{formatText("back-to-account")}</a>
+        <a href="/forgot-password">{formatText("forgot-password")}</a>
       </p>
     </View>
   );
@@ -76,22 +77,22 @@ function Overview({ account, application }: Props & { application?: Application 
   const submit = (isEverywhere: boolean) =>
     logOut(isEverywhere, account.username).then(() => "/logged-out");
   return (
-    <View title="Your account">
-      <p>
-        You are logged in as <b>{account.email}</b>.
-      </p>
+    <View title={formatText("account-title")}>
+      <p>{renderText("account-text", { email: <b>{account.email}</b> })}</p>
       {application && (
         <p>
-          <a href={application.url}>Continue to {application.name}</a>
+          <a href={application.url}>
+            {formatText("account-continue", { application: application.name })}
+          </a>
         </p>
       )}
       {!isCodeSettled(account) && <p class="notice">{describeUnsettledCode(account)}</p>}
       <ul class="menu">
         <li>
-          <a href="/account/sessions">Your sessions and applications</a>
+          <a href="/account/sessions">{formatText("sessions-title")}</a>
         </li>
         <li>
-          <a href="/account/factors">Second factors</a>
+          <a href="/account/factors">{formatText("factors-title")}</a>
         </li>
         {Object.entries(ACTIONS).map(([action, { title }]) => (
           <li key={action}>
@@ -99,8 +100,12 @@ function Overview({ account, application }: Props & { application?: Application 
           </li>
         ))}
       </ul>
-      <Form button="Log out" onSubmit={() => submit(false)} />
-      <Form button="Log out everywhere" variant="secondary" onSubmit={() => submit(true)} />
+      <Form button={formatText("log-out")} onSubmit={() => submit(false)} />
+      <Form
+        button={formatText("account-log-out-everywhere")}
+        variant="secondary"
+        onSubmit={() => submit(true)}
+      />
     </View>
   );
 }
@@ -124,21 +129,24 @@ function PasswordForm({ account: { email, username } }: Props) {
     const client = await loadClient();
     await client.changePassword(username, oldPassword, newPassword, options).catch((error) => {
       if (hasCode(error, "outcome_unknown")) {
-        sentChange.current = { password: newPassword, state: "Your password may have changed." };
+        sentChange.current = {
+          password: newPassword,
+          state: formatText("state-password-may-be-changed"),
+        };
         explainInterruption(sentChange.current.state)(error);
       }
-      explainWrongPassword(error, "The current password is wrong.");
+      explainWrongPassword(error, formatText("error-wrong-current-password"));
     });
-    sentChange.current = { password: newPassword, state: "Your password was changed." };
+    sentChange.current = { password: newPassword, state: formatText("state-password-changed") };
     return startSession(username, newPassword).catch(explainFailedLogin(sentChange.current.state));
   }
 
   async function submit(getValue: (name: string) => string) {
     const result = await changePassword(getValue("current-password"), getValue("new-password"));
     const view = (
-      <View title="Your password was changed">
-        <p>All of your other sessions have ended. Your recovery code stays the same.</p>
-        <a href="/account">Back to your account</a>
+      <View title={formatText("change-password-done-title")}>
+        <p>{formatText("change-password-done-text")}</p>
+        <a href="/account">{formatText("back-to-account")}</a>
       </View>
     );
     if (!("factorPrompt" in result)) return view;
@@ -148,15 +156,15 @@ function PasswordForm({ account: { email, username } }: Props) {
         returnPath="/account"
         onSession={() => Promise.resolve(view)}
       >
-        <p>Your password was changed.</p>
+        <p>{formatText("state-password-changed")}</p>
       </SecondFactorView>
     );
   }
 
   return (
-    <Form button="Change the password" onSubmit={submit}>
+    <Form button={formatText("change-password-button")} onSubmit={submit}>
       <AddressField value={email} />
-      <PasswordField label="Current password" />
+      <PasswordField label={formatText("change-password-current")} />
       <PasswordField isNew />
     </Form>
   );
@@ -170,11 +178,11 @@ function AddressForm({ account: { username } }: Props) {
   }
   return (
     <Form
-      button="Send the link"
+      button={formatText("send-link")}
       onSubmit={(getValue) => submit(getValue("email"), getValue("current-password"))}
     >
-      <p>The change takes effect when you open the link that we send to the new address.</p>
-      <AddressField label="New e-mail address" />
+      <p>{formatText("change-address-text")}</p>
+      <AddressField label={formatText("change-address-label")} />
       <PasswordField />
     </Form>
   );
@@ -190,8 +198,11 @@ function RecoveryCodeForm({ account }: Props) {
     return completeLogin({ account: updated, recoveryCode }, "/account");
   }
   return (
-    <Form button="Create the code" onSubmit={(getValue) => submit(getValue("current-password"))}>
-      <p>Your current code will stop working.</p>
+    <Form
+      button={formatText("change-code-button")}
+      onSubmit={(getValue) => submit(getValue("current-password"))}
+    >
+      <p>{formatText("change-code-text")}</p>
       <AddressField value={account.email} />
       <PasswordField />
     </Form>
@@ -213,7 +224,7 @@ function DeleteForm({ account: { email, username } }: Props) {
   async function submit(password: string) {
     await deleteAccount(password).catch(async (error: unknown) => {
       if (deletionId.current) {
-        const explainUncertainty = explainInterruption("Your account may have been deleted.");
+        const explainUncertainty = explainInterruption(formatText("state-may-be-deleted"));
         const query = post("account/deletion-outcome", { deletionId: deletionId.current });
         if ((await query.catch(explainUncertainty)).isDeleted) return;
         // The service may yet execute a request that has timed out.
@@ -223,20 +234,18 @@ function DeleteForm({ account: { email, username } }: Props) {
     });
     announceSession(null);
     return (
-      <View title="Your account was deleted">
-        <p>You can close this page.</p>
+      <View title={formatText("delete-done-title")}>
+        <p>{formatText("close-page")}</p>
       </View>
     );
   }
   return (
     <Form
-      button="Delete the account"
+      button={formatText("delete-button")}
       variant="danger"
       onSubmit={(getValue) => submit(getValue("current-password"))}
     >
-      <p>
-        This cannot be undone. You will lose access to every application that uses this account.
-      </p>
+      <p>{formatText("delete-text")}</p>
       <AddressField value={email} />
       <PasswordField />
     </Form>

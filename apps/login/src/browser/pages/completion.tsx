@@ -10,6 +10,7 @@ import { Form, View } from "../components.js";
 import { confirmRecoveryCode, type LoginResult, mayHaveSetPassword } from "../flows.js";
 import { keepCode, loadKeptCode, useSession } from "../tab.js";
 import { SecondFactorView } from "./second-factor.js";
+import { formatText, renderText } from "../texts.js";
 
 /** Continues to `returnPath`, but first gets any second factor, and has a recovery code saved. */
 export async function completeLogin(
@@ -50,8 +51,8 @@ export function SecondFactorPage(props: {
 /** Returns why the user may lack the current recovery code, unless `isCodeSettled(account)`. */
 export function describeUnsettledCode({ codeSerial, latestCodeSerial }: AccountSummary): string {
   return codeSerial < latestCodeSerial
-    ? "A new recovery code was requested, and it is unknown whether it was created. An earlier code may no longer work."
-    : "You have not confirmed that you saved your recovery code.";
+    ? formatText("code-outcome-unknown")
+    : formatText("code-unconfirmed");
 }
 
 /** What a reload of `RecoveryCodeView` shows. */
@@ -67,7 +68,7 @@ export function SaveCodePage(props: CodeProps) {
 
 export function explainUnsentLink(error: unknown): never {
   if (hasCode(error, "rate_limited")) throw error;
-  return explainInterruption("The link may not have been sent.")(error);
+  return explainInterruption(formatText("state-link-may-be-unsent"))(error);
 }
 
 export async function requestLink(kind: MailKind, email: string, returnPath: string) {
@@ -78,14 +79,12 @@ export async function requestLink(kind: MailKind, email: string, returnPath: str
 export function MailSentView(props: { email: string; returnPath: string }) {
   const { email, returnPath } = props;
   return (
-    <View title="Check your e-mail">
+    <View title={formatText("mail-sent-title")}>
+      <p>{renderText("mail-sent-text", { email: <b>{email}</b> })}</p>
       <p>
-        We have sent a link to <b>{email}</b>. Open it in this browser within an hour.
+        <small>{formatText("mail-sent-hint")}</small>
       </p>
-      <p>
-        <small>If you asked several times, any link from the last hour works.</small>
-      </p>
-      <a href={returnPath}>Go back</a>
+      <a href={returnPath}>{formatText("go-back")}</a>
     </View>
   );
 }
@@ -102,12 +101,16 @@ function ConfirmCodeForm(props: CodeProps & { button: string; code?: string }) {
 }
 
 export function CodeText({ code, email }: { code: string; email?: string }) {
-  const fileText = `Recovery code${email ? ` of ${email}` : ""} at ${location.host}\n\n${code}\n`;
+  const { host } = location;
+  const heading = email
+    ? formatText("code-file-with-address", { email, host })
+    : formatText("code-file", { host });
+  const fileText = `${heading}\n\n${code}\n`;
   return (
     <>
       <code translate={false}>{code}</code>
       <a download="recovery-code.txt" href={`data:text/plain,${encodeURIComponent(fileText)}`}>
-        Download it as a file
+        {formatText("code-download")}
       </a>
     </>
   );
@@ -124,11 +127,7 @@ export interface NewCode {
 export function NewCodeNotice({ code, email, mayBeReplaced }: NewCode) {
   return (
     <>
-      <p>
-        {mayBeReplaced
-          ? "A later submission may have replaced this recovery code. Keep it until this page shows a newer one."
-          : "Save this new recovery code. Any earlier one no longer works."}
-      </p>
+      <p>{mayBeReplaced ? formatText("code-may-be-replaced") : formatText("code-new")}</p>
       <CodeText code={code} email={email} />
     </>
   );
@@ -147,13 +146,10 @@ export function useNewCodeNotice() {
 function RecoveryCodeView({ code, ...props }: CodeProps & { code: string }) {
   useSession({ username: props.account.username });
   return (
-    <View title="Save your recovery code">
-      <p>
-        It lets you choose a new password if you forget yours. Keep it secret, and apart from your
-        password. Any earlier code no longer works.
-      </p>
+    <View title={formatText("code-title")}>
+      <p>{formatText("code-text")}</p>
       <CodeText code={code} email={props.account.email} />
-      <ConfirmCodeForm button="I have saved it" code={code} {...props} />
+      <ConfirmCodeForm button={formatText("code-saved")} code={code} {...props} />
     </View>
   );
 }
@@ -162,14 +158,16 @@ function MissingCodeView(props: CodeProps) {
   const { account } = props;
   useSession({ username: account.username });
   return (
-    <View title="Do you have your recovery code?">
-      <p>{describeUnsettledCode(account)} This page cannot show the code.</p>
+    <View title={formatText("code-missing-title")}>
+      <p>
+        {describeUnsettledCode(account)} {formatText("code-missing-text")}
+      </p>
       {account.codeSerial === account.latestCodeSerial && (
-        <ConfirmCodeForm button="I have it" {...props} />
+        <ConfirmCodeForm button={formatText("code-missing-confirm")} {...props} />
       )}
       <p class="links">
-        <a href="/account/recovery-code">Create a new code</a>
-        <a href={props.returnPath}>Ask me next time</a>
+        <a href="/account/recovery-code">{formatText("code-missing-create")}</a>
+        <a href={props.returnPath}>{formatText("code-missing-postpone")}</a>
       </p>
     </View>
   );

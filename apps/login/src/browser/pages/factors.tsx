@@ -17,13 +17,14 @@ import { useSession } from "../tab.js";
 import { completeLogin } from "./completion.js";
 import { ConfirmationView } from "./login.js";
 import { ProofForms, TotpField } from "./second-factor.js";
+import { formatText } from "../texts.js";
 
 type Props = FactorsPageData & { returnPath: string };
 
 const KIND_NAMES: Record<FactorKind, string> = {
-  passkey: "Passkey or security key",
-  totp: "Authenticator app",
-  "backup-codes": "Backup codes",
+  passkey: formatText("factor-passkey"),
+  totp: formatText("factor-totp"),
+  "backup-codes": formatText("factor-backup-codes"),
 };
 const MAX_NAME_LENGTH = 64;
 
@@ -38,16 +39,12 @@ function FactorListView(props: Props) {
   const createCodes = async () => {
     const { backupCodes } = await post("account/factors/backup-codes", {
       username: props.account.username,
-    }).catch(explainInterruption("Your earlier backup codes may no longer work."));
+    }).catch(explainInterruption(formatText("state-backup-codes-may-be-replaced")));
     return <BackupCodesView codes={backupCodes} {...props} />;
   };
   return (
-    <View title="Second factors">
-      <p>
-        {factors.length > 0
-          ? "Each login needs your password and one of these."
-          : "With a second factor, your password alone no longer opens your account."}
-      </p>
+    <View title={formatText("factors-title")}>
+      <p>{factors.length > 0 ? formatText("factors-text") : formatText("factors-none")}</p>
       {factors.length > 0 && (
         <ul class="factors">
           {factors.map((factor) => (
@@ -58,19 +55,20 @@ function FactorListView(props: Props) {
       <AdditionForms kinds={["passkey", "totp"]} {...props} />
       {factors.length > 0 && (
         <Form
-          button="Create new backup codes"
+          button={formatText("backup-codes-create")}
           variant="secondary"
           onSubmit={async () => findPrerequisite(props) ?? createCodes()}
         />
       )}
-      <a href="/account">Back to your account</a>
+      <a href="/account">{formatText("back-to-account")}</a>
     </View>
   );
 }
 
 function FactorItem({ factor, ...props }: Props & { factor: FactorSummary }) {
   const { kind, name, creationTime, useTime, codeCount } = factor;
-  const formatDate = (time: number) => new Date(time).toLocaleDateString();
+  const formatDate = (time: number) =>
+    new Date(time).toLocaleDateString(document.documentElement.lang);
   const label = name || KIND_NAMES[kind];
   const view = <RemovalView factor={factor} label={label} {...props} />;
   return (
@@ -78,12 +76,12 @@ function FactorItem({ factor, ...props }: Props & { factor: FactorSummary }) {
       <bdi>{label}</bdi>
       <small>
         {name && `${KIND_NAMES[kind]}. `}
-        {codeCount !== null && `Unused: ${codeCount}. `}
-        Added on {formatDate(creationTime)}.
-        {useTime !== null && ` Last used on ${formatDate(useTime)}.`}
+        {codeCount !== null && `${formatText("factor-unused-count", { count: codeCount })} `}
+        {formatText("factor-creation-date", { date: formatDate(creationTime) })}
+        {useTime !== null && ` ${formatText("factor-use-date", { date: formatDate(useTime) })}`}
       </small>
       <Form
-        button={`Remove ${label}`}
+        button={formatText("factor-remove", { name: label })}
         variant="secondary"
         onSubmit={() => Promise.resolve(findPrerequisite(props) ?? view)}
       />
@@ -99,14 +97,13 @@ function RemovalView(props: Props & { factor: FactorSummary; label: string }) {
     return returnPath;
   }
   return (
-    <View title="Remove this factor?">
+    <View title={formatText("factor-removal-title")}>
       <bdi>{label}</bdi>
       <p>
-        All of your other sessions will end.{" "}
-        {isLast && "Your backup codes go with it, and your password alone will log you in."}
+        {formatText("factor-removal-text")} {isLast && formatText("factor-removal-last")}
       </p>
-      <Form button="Remove it" variant="danger" onSubmit={submit} />
-      <a href={returnPath}>Keep it</a>
+      <Form button={formatText("factor-removal-confirm")} variant="danger" onSubmit={submit} />
+      <a href={returnPath}>{formatText("factor-removal-cancel")}</a>
     </View>
   );
 }
@@ -114,11 +111,13 @@ function RemovalView(props: Props & { factor: FactorSummary; label: string }) {
 function StepUpView(props: Props) {
   const { account, factors, stepUp, returnPath } = props;
   const needsPasskey = stepUp?.acr === "phr";
-  const declineLink = <a href={returnPath.replace(/\?.*|$/, "/decline")}>Cancel the login</a>;
+  const declineLink = (
+    <a href={returnPath.replace(/\?.*|$/, "/decline")}>{formatText("step-up-cancel")}</a>
+  );
   if (factors.some(({ kind }) => kind === "passkey")) {
     return (
-      <View title="Use your passkey">
-        <p>This application needs a passkey or a security key.</p>
+      <View title={formatText("step-up-passkey-title")}>
+        <p>{formatText("step-up-passkey-text")}</p>
         <ProofForms
           prompt={{ username: account.username, kinds: ["passkey"] }}
           onSession={() => Promise.resolve(returnPath)}
@@ -128,12 +127,8 @@ function StepUpView(props: Props) {
     );
   }
   return (
-    <View title="Add a second factor">
-      <p>
-        {needsPasskey
-          ? "This application needs a passkey or a security key."
-          : "This application needs a second factor beside your password."}
-      </p>
+    <View title={formatText("step-up-add-title")}>
+      <p>{needsPasskey ? formatText("step-up-passkey-text") : formatText("step-up-add-text")}</p>
       <AdditionForms kinds={needsPasskey ? ["passkey"] : ["passkey", "totp"]} {...props} />
       {declineLink}
     </View>
@@ -150,12 +145,12 @@ function AdditionForms({ kinds, ...props }: Props & { kinds: FactorKind[] }) {
   return (
     <>
       <Form
-        button="Add a passkey or security key"
+        button={formatText("passkey-add")}
         onSubmit={() => Promise.resolve(findPrerequisite(props, "passkey") ?? passkeyView)}
       />
       {kinds.includes("totp") && (
         <Form
-          button="Add an authenticator app"
+          button={formatText("totp-add")}
           variant="secondary"
           onSubmit={async () => findPrerequisite(props, "totp") ?? startTotp()}
         />
@@ -173,17 +168,20 @@ function findPrerequisite(props: Props, kind?: FactorKind) {
   if (isLoginFresh) return undefined;
   async function submit(password: string) {
     const login = startSession(account.username, password);
-    const result = await login.catch(explainWrongCredentials("The password is wrong."));
+    const result = await login.catch(explainWrongCredentials(formatText("error-wrong-password")));
     return completeLogin(result, returnPath);
   }
   return (
-    <View title="Log in again">
-      <p>A change of your second factors needs a fresh login.</p>
-      <Form button="Log in" onSubmit={(getValue) => submit(getValue("current-password"))}>
+    <View title={formatText("fresh-login-title")}>
+      <p>{formatText("fresh-login-text")}</p>
+      <Form
+        button={formatText("log-in")}
+        onSubmit={(getValue) => submit(getValue("current-password"))}
+      >
         <AddressField value={account.email} />
         <PasswordField />
       </Form>
-      <a href={returnPath}>Go back</a>
+      <a href={returnPath}>{formatText("go-back")}</a>
     </View>
   );
 }
@@ -202,17 +200,21 @@ function EnrollmentView({ title, createProof, children, ...props }: EnrollmentPr
     const { backupCodes } = await post("account/factors/add", {
       ...request,
       ...(await createProof(getValue)),
-    }).catch(explainInterruption("The factor may have been added, so keep it."));
+    }).catch(explainInterruption(formatText("state-factor-may-be-added")));
     return backupCodes ? <BackupCodesView codes={backupCodes} {...props} /> : returnPath;
   }
   const input = { name: "name", required: false, maxLength: MAX_NAME_LENGTH, autocomplete: "off" };
   return (
     <View title={title}>
-      <Form button="Add it" onSubmit={submit}>
+      <Form button={formatText("factor-add")} onSubmit={submit}>
         {children}
-        <Field label="Name" hint="Optional. It tells your factors apart." input={input} />
+        <Field
+          label={formatText("factor-name-label")}
+          hint={formatText("factor-name-hint")}
+          input={input}
+        />
       </Form>
-      <a href={returnPath}>Go back</a>
+      <a href={returnPath}>{formatText("go-back")}</a>
     </View>
   );
 }
@@ -224,8 +226,8 @@ function PasskeyView(props: Props) {
     return { ceremony, credential: await createPasskey(options as NonNullable<typeof options>) };
   }
   return (
-    <EnrollmentView title="Add a passkey or security key" createProof={createProof} {...props}>
-      <p>Your browser will ask where to keep it.</p>
+    <EnrollmentView title={formatText("passkey-add")} createProof={createProof} {...props}>
+      <p>{formatText("passkey-add-text")}</p>
     </EnrollmentView>
   );
 }
@@ -234,17 +236,22 @@ function TotpView({ ceremony, setup, ...props }: Props & { ceremony: string; set
   const { key, uri, qrPath, qrSize } = setup;
   return (
     <EnrollmentView
-      title="Add an authenticator app"
+      title={formatText("totp-add")}
       createProof={(getValue) => Promise.resolve({ ceremony, code: getValue("code") })}
       {...props}
     >
-      <p>Scan this image with the app, or enter the key below it.</p>
+      <p>{formatText("totp-add-text")}</p>
       {/* A QR code needs a margin of four modules. */}
-      <svg class="qr" role="img" aria-label="QR code" viewBox={`-4 -4 ${qrSize + 8} ${qrSize + 8}`}>
+      <svg
+        class="qr"
+        role="img"
+        aria-label={formatText("totp-image")}
+        viewBox={`-4 -4 ${qrSize + 8} ${qrSize + 8}`}
+      >
         <path d={qrPath} />
       </svg>
       <code translate={false}>{key.replace(/.{4}(?=.)/g, "$& ")}</code>
-      <a href={uri}>Open an app on this device</a>
+      <a href={uri}>{formatText("totp-open-app")}</a>
       <TotpField />
     </EnrollmentView>
   );
@@ -252,20 +259,21 @@ function TotpView({ ceremony, setup, ...props }: Props & { ceremony: string; set
 
 function BackupCodesView({ codes, account, returnPath }: Props & { codes: string[] }) {
   const text = codes.join("\n");
-  const fileText = `Backup codes of ${account.email} at ${location.host}\n\n${text}\n`;
+  const heading = formatText("backup-codes-file", { email: account.email, host: location.host });
+  const fileText = `${heading}\n\n${text}\n`;
   return (
-    <View title="Save your backup codes">
-      <p>
-        Each replaces your second factor for one login. Keep them apart from your password. This
-        page shows them only once, and any earlier ones no longer work.
-      </p>
+    <View title={formatText("backup-codes-title")}>
+      <p>{formatText("backup-codes-text")}</p>
       <code class="lines" translate={false}>
         {text}
       </code>
       <a download="backup-codes.txt" href={`data:text/plain,${encodeURIComponent(fileText)}`}>
-        Download them as a file
+        {formatText("backup-codes-download")}
       </a>
-      <Form button="I have saved them" onSubmit={() => Promise.resolve(returnPath)} />
+      <Form
+        button={formatText("backup-codes-saved")}
+        onSubmit={() => Promise.resolve(returnPath)}
+      />
     </View>
   );
 }

@@ -23,14 +23,15 @@ import {
   setPassword,
 } from "../flows.js";
 import { completeLogin, type NewCode, useNewCodeNotice } from "./completion.js";
+import { formatText } from "../texts.js";
 
 type Details = Api["link/inspect"][1];
 
 /** What a completed link of each purpose has done. */
 const COMPLETED_STATES = {
-  password: "Your password was set by an earlier submission.",
-  login: "An earlier submission has confirmed that it is you.",
-  address: "Your address was changed by an earlier submission.",
+  password: formatText("link-completed-password"),
+  login: formatText("link-completed-login"),
+  address: formatText("link-completed-address"),
 };
 
 export function LinkPage() {
@@ -55,13 +56,13 @@ export function LinkPage() {
     const LinkView = state.details.purpose === "password" ? PasswordView : LoginView;
     return <LinkView link={link} {...state.details} />;
   }
-  if (!state.error) return <View title="Checking your link" />;
+  if (!state.error) return <View title={formatText("link-checking")} />;
   if (state.isInvalid) return <InvalidLinkView link={link} reason={state.error} />;
   return (
-    <View title="Your link could not be checked">
+    <View title={formatText("link-unchecked")}>
       <p role="alert">{state.error}</p>
       <button class="primary" onClick={() => location.reload()}>
-        Try again
+        {formatText("try-again")}
       </button>
     </View>
   );
@@ -74,12 +75,12 @@ function isUnusable(error: unknown): boolean {
 function InvalidLinkView(props: { link: string; reason: string; children?: ComponentChildren }) {
   const { link, reason, children } = props;
   return (
-    <View title="This link did not work">
+    <View title={formatText("link-invalid")}>
       <p role="alert">{reason}</p>
       {children}
       <p class="links">
-        <a href="/account">Log in</a>
-        <a href={getRetryPath(link)}>Get a new link</a>
+        <a href="/account">{formatText("log-in")}</a>
+        <a href={getRetryPath(link)}>{formatText("link-get-new")}</a>
       </p>
     </View>
   );
@@ -138,17 +139,22 @@ function PasswordView({
     });
   }
   return (
-    <View title={isSignUp ? "Choose a password" : "Choose a new password"}>
+    <View title={isSignUp ? formatText("link-choose-password") : formatText("choose-new-password")}>
       {notice}
-      <Form button={isSignUp ? "Create the account" : "Set the password"} onSubmit={submit}>
+      <Form
+        button={isSignUp ? formatText("link-create-account") : formatText("set-password")}
+        onSubmit={submit}
+      >
         <AddressField value={email} />
         {hasCodeField && <CodeField isOptional={!needsRecoveryCode} />}
         <PasswordField isNew />
       </Form>
       <p class="links">
-        <a href={returnPath}>Log in instead</a>
+        <a href={returnPath}>{formatText("link-log-in-instead")}</a>
         {hasCodeField && (
-          <a href={getPagePath("request-reset", returnPath)}>I have no recovery code</a>
+          <a href={getPagePath("request-reset", returnPath)}>
+            {formatText("link-no-recovery-code")}
+          </a>
         )}
       </p>
     </View>
@@ -160,22 +166,24 @@ function LoginView({ link, email, returnPath, purpose, username }: Details & { l
   function submit(password: string) {
     const result = finishLink(link, password, { purpose, returnPath }, () =>
       logInByLink(link, password, isAddress ? username : undefined),
-    ).catch(explainWrongCredentials("The password is wrong."));
+    ).catch(explainWrongCredentials(formatText("error-wrong-password")));
     if (!isAddress) return result;
     return result
-      .catch(explainThrottling("open this link in the browser from which you requested it"))
-      .catch(explainInterruption("Your address may have changed."));
+      .catch(explainThrottling(formatText("alternative-browser")))
+      .catch(explainInterruption(formatText("state-address-may-be-changed")));
   }
   return (
-    <View title={isAddress ? "Confirm your new address" : "Enter your password"}>
+    <View
+      title={isAddress ? formatText("link-confirm-address") : formatText("link-enter-password")}
+    >
       <Form
-        button={isAddress ? "Use this address" : "Log in"}
+        button={isAddress ? formatText("link-use-address") : formatText("log-in")}
         onSubmit={(getValue) => submit(getValue("current-password"))}
       >
         <AddressField value={email} />
         <PasswordField />
       </Form>
-      <a href={getPagePath("forgot-password", returnPath)}>Forgot your password?</a>
+      <a href={getPagePath("forgot-password", returnPath)}>{formatText("forgot-password")}</a>
     </View>
   );
 }

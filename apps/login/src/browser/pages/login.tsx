@@ -26,6 +26,7 @@ import {
   requestLink,
   useNewCodeNotice,
 } from "./completion.js";
+import { formatText, renderText } from "../texts.js";
 
 interface Props {
   returnPath: string;
@@ -34,7 +35,8 @@ interface Props {
 export function LoginPage({
   returnPath,
   authorizationRequest,
-}: Props & { authorizationRequest?: string }) {
+  loginHint,
+}: Props & { authorizationRequest?: string; loginHint?: string }) {
   async function submit(email: string, password: string): Promise<VNode | string> {
     try {
       const result = await logIn(email, password, { authorizationRequest });
@@ -49,17 +51,17 @@ export function LoginPage({
     }
   }
   return (
-    <View title="Log in">
+    <View title={formatText("log-in")}>
       <Form
-        button="Log in"
+        button={formatText("log-in")}
         onSubmit={(getValue) => submit(getValue("email"), getValue("current-password"))}
       >
-        <AddressField />
+        <AddressField defaultValue={loginHint} />
         <PasswordField />
       </Form>
       <p class="links">
-        <a href={getPagePath("forgot-password", returnPath)}>Forgot your password?</a>
-        <a href={getPagePath("sign-up", returnPath)}>Create an account</a>
+        <a href={getPagePath("forgot-password", returnPath)}>{formatText("forgot-password")}</a>
+        <a href={getPagePath("sign-up", returnPath)}>{formatText("sign-up")}</a>
       </p>
     </View>
   );
@@ -76,32 +78,32 @@ function reportFailure(email: string, error: unknown): void {
 
 export function SignUpPage({ returnPath }: Props) {
   return (
-    <View title="Create an account">
-      <p>We will send you a link to confirm your address. Then you choose a password.</p>
+    <View title={formatText("sign-up")}>
+      <p>{formatText("sign-up-text")}</p>
       <Form
-        button="Send the link"
+        button={formatText("send-link")}
         onSubmit={(getValue) => requestLink("sign-up", getValue("email"), returnPath)}
       >
         <AddressField />
       </Form>
-      <a href={returnPath}>I already have an account</a>
+      <a href={returnPath}>{formatText("sign-up-has-account")}</a>
     </View>
   );
 }
 
 export function ForgotPasswordPage({ returnPath }: Props) {
   return (
-    <View title="Forgot your password?">
-      <p>We will send you a link to choose a new one.</p>
+    <View title={formatText("forgot-password")}>
+      <p>{formatText("forgot-password-text")}</p>
       <Form
-        button="Send the link"
+        button={formatText("send-link")}
         onSubmit={(getValue) => requestLink("forgot-password", getValue("email"), returnPath)}
       >
         <AddressField />
       </Form>
       <p class="links">
-        <a href={getPagePath("recover", returnPath)}>Use my recovery code</a>
-        <a href={returnPath}>Back to login</a>
+        <a href={getPagePath("recover", returnPath)}>{formatText("recover-link")}</a>
+        <a href={returnPath}>{formatText("back-to-login")}</a>
       </p>
     </View>
   );
@@ -144,21 +146,21 @@ export function RecoverPage({ returnPath }: Props) {
       );
     }
     return (
-      <View title="This account is suspended">
+      <View title={formatText("suspended-title")}>
         {state}
-        <p>Then contact support.</p>
+        <p>{formatText("suspended-text")}</p>
       </View>
     );
   }
   return (
-    <View title="Use your recovery code">
+    <View title={formatText("recover-title")}>
       {notice}
-      <Form button="Set the password" onSubmit={submit}>
+      <Form button={formatText("set-password")} onSubmit={submit}>
         <AddressField />
         <CodeField />
         <PasswordField isNew />
       </Form>
-      <a href={getPagePath("forgot-password", returnPath)}>Send me a link instead</a>
+      <a href={getPagePath("forgot-password", returnPath)}>{formatText("recover-by-mail")}</a>
     </View>
   );
 }
@@ -169,25 +171,30 @@ export function RequestResetPage({ returnPath }: Props) {
     const { username, canRecover } = await post("recovery/start", { email });
     const { recoveryCode, resetKey } = (await loadClient()).requestReset(username);
     return (
-      <View title="Send your reset key to support">
-        <p>First save this new recovery code. Show it to nobody, not even to support.</p>
+      <View title={formatText("reset-key-title")}>
+        <p>{formatText("reset-key-save-code")}</p>
         <CodeText code={recoveryCode} email={email} />
-        <p>Then send support this reset key, which is not secret.</p>
+        <p>{formatText("reset-key-send")}</p>
         <code translate={false}>{resetKey}</code>
         <p>
-          When support has confirmed it,{" "}
-          <a href={getPagePath(canRecover ? "recover" : "forgot-password", returnPath)}>
-            use the new code
-          </a>
-          .
+          {renderText("reset-key-next", {
+            link: (
+              <a href={getPagePath(canRecover ? "recover" : "forgot-password", returnPath)}>
+                {formatText("reset-key-next-link")}
+              </a>
+            ),
+          })}
         </p>
       </View>
     );
   }
   return (
-    <View title="Ask support for a reset">
-      <p>Use this page if you have lost both your password and your recovery code.</p>
-      <Form button="Create a reset key" onSubmit={(getValue) => submit(getValue("email"))}>
+    <View title={formatText("request-reset-title")}>
+      <p>{formatText("request-reset-text")}</p>
+      <Form
+        button={formatText("request-reset-button")}
+        onSubmit={(getValue) => submit(getValue("email"))}
+      >
         <AddressField />
       </Form>
     </View>
@@ -197,12 +204,13 @@ export function RequestResetPage({ returnPath }: Props) {
 export function ConfirmationView(props: Props & { email: string; children?: ComponentChildren }) {
   const { email, returnPath, children } = props;
   return (
-    <View title="Confirm that it is you">
+    <View title={formatText("confirmation-title")}>
       {children}
-      <p>
-        This step needs a link that we send to <b>{email}</b>.
-      </p>
-      <Form button="Send the link" onSubmit={() => requestLink("login", email, returnPath)} />
+      <p>{renderText("confirmation-text", { email: <b>{email}</b> })}</p>
+      <Form
+        button={formatText("send-link")}
+        onSubmit={() => requestLink("login", email, returnPath)}
+      />
     </View>
   );
 }
@@ -210,14 +218,11 @@ export function ConfirmationView(props: Props & { email: string; children?: Comp
 function NewPasswordView(props: Props & { email: string; children?: ComponentChildren }) {
   const { email, returnPath, children } = props;
   return (
-    <View title="You need a new password">
+    <View title={formatText("new-password-required-title")}>
       {children}
-      <p>
-        Others may know your password. To protect your account, choose a new one with a link that we
-        send to <b>{email}</b>.
-      </p>
+      <p>{renderText("new-password-required-text", { email: <b>{email}</b> })}</p>
       <Form
-        button="Send the link"
+        button={formatText("send-link")}
         onSubmit={() => requestLink("forgot-password", email, returnPath)}
       />
     </View>
@@ -231,9 +236,12 @@ function continueLogin(result: LoginResult | Migration, email: string, returnPat
     return completeLogin(await migrate(result, password), returnPath);
   };
   return (
-    <View title="Choose a new password">
-      <p>Your password is correct, but it has a length or a character that we no longer support.</p>
-      <Form button="Set the password" onSubmit={(getValue) => submit(getValue("new-password"))}>
+    <View title={formatText("choose-new-password")}>
+      <p>{formatText("unsupported-password-text")}</p>
+      <Form
+        button={formatText("set-password")}
+        onSubmit={(getValue) => submit(getValue("new-password"))}
+      >
         <AddressField value={email} />
         <PasswordField isNew />
       </Form>
@@ -250,31 +258,27 @@ function ThrottledView({
     const result = await logIn(email, password, { recoveryCode: code }).catch((error: unknown) => {
       // The operators answer a wrong code as they answer a right one whose attempts are used up.
       if (hasCode(error, "throttled")) {
-        throw new FormError(
-          "The recovery code is wrong, or it has no attempts left. Check it, or ask for a link.",
-        );
+        throw new FormError(formatText("throttled-wrong-code"));
       }
-      return explainWrongCredentials("The password was wrong. Reload the page to enter it again.")(
-        error,
-      );
+      return explainWrongCredentials(formatText("throttled-wrong-password"))(error);
     });
     return continueLogin(result, email, returnPath);
   }
   return (
-    <View title="Too many wrong passwords">
-      <p>
-        Someone has tried too many passwords for <b>{email}</b>. To log in from this browser,
-        confirm that the account is yours. A browser needs this once after each change of password.
-      </p>
-      <Form button="Send me a link" onSubmit={() => requestLink("login", email, returnPath)} />
+    <View title={formatText("throttled-title")}>
+      <p>{renderText("throttled-text", { email: <b>{email}</b> })}</p>
       <Form
-        button="Use the code"
+        button={formatText("throttled-send-link")}
+        onSubmit={() => requestLink("login", email, returnPath)}
+      />
+      <Form
+        button={formatText("throttled-use-code")}
         variant="secondary"
         onSubmit={(getValue) => submitCode(getValue("code"))}
       >
         <CodeField />
       </Form>
-      <a href={getPagePath("forgot-password", returnPath)}>Forgot your password?</a>
+      <a href={getPagePath("forgot-password", returnPath)}>{formatText("forgot-password")}</a>
     </View>
   );
 }

@@ -9,6 +9,7 @@ import { explainInterruption, post } from "../api.js";
 import { Field, Form, View } from "../components.js";
 import { signWithPasskey } from "../passkeys.js";
 import { announceSession } from "../tab.js";
+import { formatText } from "../texts.js";
 
 interface Props {
   prompt: FactorPrompt;
@@ -23,13 +24,13 @@ export function SecondFactorView(props: Props & { returnPath: string }) {
     history.replaceState(null, "", getPagePath("second-factor", props.returnPath));
   }, [props.returnPath]);
   return (
-    <View title="Use your second factor">
+    <View title={formatText("second-factor-title")}>
       {props.children}
       <ProofForms {...props} />
       <p>
-        <small>If you have lost all of your factors and backup codes, contact support.</small>
+        <small>{formatText("second-factor-lost")}</small>
       </p>
-      <a href={props.returnPath}>Go back</a>
+      <a href={props.returnPath}>{formatText("go-back")}</a>
     </View>
   );
 }
@@ -38,7 +39,7 @@ export function SecondFactorView(props: Props & { returnPath: string }) {
 export function ProofForms({ prompt: { username, kinds }, onSession }: Props) {
   async function submitProof(proof: FactorProof) {
     const account = await post("factor/verify", { username, ...proof }).catch(
-      explainInterruption("A code that you entered may be used up, and then needs another."),
+      explainInterruption(formatText("state-code-may-be-used")),
     );
     announceSession(account);
     return onSession(account);
@@ -52,10 +53,10 @@ export function ProofForms({ prompt: { username, kinds }, onSession }: Props) {
   const hasPasskey = kinds.includes("passkey");
   return (
     <>
-      {hasPasskey && <Form button="Use a passkey or security key" onSubmit={submitPasskey} />}
+      {hasPasskey && <Form button={formatText("passkey-use")} onSubmit={submitPasskey} />}
       {kinds.includes("totp") && (
         <Form
-          button="Continue"
+          button={formatText("continue")}
           variant={hasPasskey ? "secondary" : "primary"}
           onSubmit={submitCode}
         >
@@ -64,9 +65,12 @@ export function ProofForms({ prompt: { username, kinds }, onSession }: Props) {
       )}
       {kinds.includes("backup-codes") && (
         <details open={kinds.length === 1}>
-          <summary>I want to use a backup code</summary>
-          <Form button="Use the backup code" variant="secondary" onSubmit={submitCode}>
-            <Field label="Backup code" input={{ name: "code", autocomplete: "off" }} />
+          <summary>{formatText("backup-code-choose")}</summary>
+          <Form button={formatText("backup-code-use")} variant="secondary" onSubmit={submitCode}>
+            <Field
+              label={formatText("backup-code-label")}
+              input={{ name: "code", autocomplete: "off" }}
+            />
           </Form>
         </details>
       )}
@@ -76,5 +80,5 @@ export function ProofForms({ prompt: { username, kinds }, onSession }: Props) {
 
 export function TotpField() {
   const input = { name: "code", autocomplete: "one-time-code", inputMode: "numeric" };
-  return <Field label="Code from your authenticator app" input={input} />;
+  return <Field label={formatText("totp-label")} input={input} />;
 }

@@ -1,12 +1,13 @@
 // The pages about applications' access: the list of sessions and grants, and the consent to a grant.
 
 import type { ComponentChildren } from "preact";
-import { useContext, useId } from "preact/hooks";
+import { useId } from "preact/hooks";
 
 import type { ConsentRequest, ListedLogin, SessionList } from "../../protocol-sessions.js";
 import { post } from "../api.js";
-import { Form, ServiceName, View } from "../components.js";
+import { Form, View } from "../components.js";
 import { useSession } from "../tab.js";
+import { formatText, renderText } from "../texts.js";
 import "./sessions.css";
 
 function formatTime(time: number): string {
@@ -20,35 +21,55 @@ export function SessionsPage({ list }: { list: SessionList }) {
   const endSession = (id: string) =>
     post("account/end-session", { username: account.username, id }).then(() => "/account/sessions");
   return (
-    <View title="Your sessions and applications">
-      <h2>Browsers</h2>
+    <View title={formatText("sessions-title")}>
+      <h2>{formatText("sessions-browsers")}</h2>
       <ul class="sessions">
         {sessions.map(({ isCurrent, applications, ...login }) => (
-          <Entry key={login.id} title={isCurrent ? "This browser" : "Another browser"} {...login}>
-            {applications.length > 0 && <small>Used with {applications.join(", ")}</small>}
+          <Entry
+            key={login.id}
+            title={
+              isCurrent ? formatText("sessions-this-browser") : formatText("sessions-other-browser")
+            }
+            {...login}
+          >
+            {applications.length > 0 && (
+              <small>
+                {formatText("sessions-used-with", { applications: applications.join(", ") })}
+              </small>
+            )}
             {!isCurrent && (
-              <Form button="Log out" variant="secondary" onSubmit={() => endSession(login.id)} />
+              <Form
+                button={formatText("log-out")}
+                variant="secondary"
+                onSubmit={() => endSession(login.id)}
+              />
             )}
           </Entry>
         ))}
       </ul>
-      <h2>Applications that stay logged in</h2>
-      {grants.length === 0 && <p>No application keeps access after you log out.</p>}
+      <h2>{formatText("sessions-grants")}</h2>
+      {grants.length === 0 && <p>{formatText("sessions-no-grants")}</p>}
       <ul class="sessions">
         {grants.map(({ application, refreshTime, expiryTime, ...login }) => (
           <Entry key={login.id} title={application} {...login}>
-            {refreshTime && <small>Last renewed: {formatTime(refreshTime)}</small>}
-            <small>Expires: {formatTime(expiryTime)}</small>
-            <Form button="End access" variant="secondary" onSubmit={() => endSession(login.id)} />
+            {refreshTime && (
+              <small>
+                {formatText("sessions-renewal-time", { time: formatTime(refreshTime) })}
+              </small>
+            )}
+            <small>{formatText("sessions-expiry-time", { time: formatTime(expiryTime) })}</small>
+            <Form
+              button={formatText("sessions-end-grant")}
+              variant="secondary"
+              onSubmit={() => endSession(login.id)}
+            />
           </Entry>
         ))}
       </ul>
-      {isTruncated && (
-        <p class="notice">Older entries are not shown. Logging out everywhere also ends those.</p>
-      )}
-      <h2>Password resets</h2>
+      {isTruncated && <p class="notice">{formatText("sessions-truncated")}</p>}
+      <h2>{formatText("resets-title")}</h2>
       <ProviderReset reset={providerReset} />
-      <a href="/account">Back to your account</a>
+      <a href="/account">{formatText("back-to-account")}</a>
     </View>
   );
 }
@@ -60,8 +81,8 @@ function Entry(props: ListedLogin & { title: string; children: ComponentChildren
     <li>
       <div role="group" aria-labelledby={id}>
         <b id={id}>{title}</b>
-        <small>Logged in: {formatTime(loginTime)}</small>
-        {source && <small>IP address: {source}</small>}
+        <small>{formatText("sessions-login-time", { time: formatTime(loginTime) })}</small>
+        {source && <small>{formatText("sessions-source", { source })}</small>}
         {children}
       </div>
     </li>
@@ -69,15 +90,14 @@ function Entry(props: ListedLogin & { title: string; children: ComponentChildren
 }
 
 function ProviderReset({ reset }: { reset: SessionList["providerReset"] }) {
-  const serviceName = useContext(ServiceName);
-  if (!reset) return <p id="provider-reset">{serviceName} has never reset your password.</p>;
+  if (!reset) return <p id="provider-reset">{formatText("resets-none")}</p>;
   return (
     <p id="provider-reset">
-      Last reset by {serviceName}: {reset.time ? formatTime(reset.time) : "date unknown"}.{" "}
-      {reset.isCurrentPassword
-        ? "That reset set your current password."
-        : "Your password has changed since."}{" "}
-      A reset by e-mailed link counts too. If you did not ask for it, contact support.
+      {formatText("resets-last", {
+        time: reset.time ? formatTime(reset.time) : formatText("resets-date-unknown"),
+      })}{" "}
+      {reset.isCurrentPassword ? formatText("resets-is-current") : formatText("resets-is-replaced")}{" "}
+      {formatText("resets-hint")}
     </p>
   );
 }
@@ -86,13 +106,10 @@ export function ConsentPage({ application, email, requestId, returnPath }: Conse
   const answer = (isGranted: boolean) =>
     post("consent", { email, requestId, isGranted }).then(() => returnPath);
   return (
-    <View title={`Continue to ${application}?`}>
-      <p>
-        It will stay logged in as <b>{email}</b>, even after you log out in this browser. Continue
-        only if you have just opened it.
-      </p>
-      <Form button="Continue" onSubmit={() => answer(true)} />
-      <Form button="Cancel" variant="secondary" onSubmit={() => answer(false)} />
+    <View title={formatText("consent-title", { application })}>
+      <p>{renderText("consent-text", { email: <b>{email}</b> })}</p>
+      <Form button={formatText("continue")} onSubmit={() => answer(true)} />
+      <Form button={formatText("cancel")} variant="secondary" onSubmit={() => answer(false)} />
     </View>
   );
 }

@@ -113,7 +113,13 @@ impl Fixture {
 
 pub fn create_browser() -> Browser {
     let (source, browser_secret) = (Ipv4Addr::LOCALHOST.into(), Some(create_secret()));
-    Browser { source, browser_secret, session_cookie: None, client_id: None }
+    Browser {
+        source,
+        browser_secret,
+        session_cookie: None,
+        client_id: None,
+        language: "en".to_owned(),
+    }
 }
 
 /// Calls the page's API, and stores the session's cookie in `browser`.

@@ -47,7 +47,7 @@ const SCRIPT_006: &str = concat!(
     include_str!("006/factors.sql"),
     include_str!("006/grants.sql"),
     include_str!("006/administration.sql"),
-    include_str!("006/attempts.sql"),
+    include_str!("006/languages.sql"),
 );
 const SQLITE_006: &str = specialize!(sqlite, SCRIPT_006);
 const POSTGRESQL_006: &str = specialize!(postgresql, SCRIPT_006);

@@ -11,6 +11,7 @@ use super::error::{OAuthError, Result};
 use super::levels::RequestedLevels;
 use super::parameters::Parameters;
 use super::tokens::{AuthorizationCode, Grant, Scopes, is_code_verifier};
+use crate::accounts::normalize_address;
 use crate::factors::{FactorKind, Level};
 
 /// Long enough to receive and open a link.
@@ -33,6 +34,8 @@ pub struct AuthorizationRequest {
     levels: RequestedLevels,
     /// From `id_token_hint`.
     pub required_subject: Option<String>,
+    /// The address that the login page suggests.
+    pub login_hint: Option<String>,
     /// `prompt=none`.
     pub is_silent: bool,
     expiry_time: i64,
@@ -169,6 +172,7 @@ impl AuthorizationRequest {
             min_login_time: max_age.map(|age| now - age.min(u32::MAX.into()) as i64 * 1000),
             levels: RequestedLevels::parse(parameters, client)?,
             required_subject: None,
+            login_hint: parameters.find("login_hint")?.and_then(normalize_address),
             is_silent: prompts.contains(&"none"),
             expiry_time: now + REQUEST_LIFETIME_MS,
         })

@@ -10,10 +10,16 @@ use super::jws::Algorithm;
 use super::keys::SigningKeys;
 use super::tokens::Scopes;
 use super::*;
+use crate::branding::Languages;
 use crate::factors::Level;
 
 /// Returns the provider's metadata. Add a member only together with a test that exercises it.
-pub fn build_metadata(issuer: &str, keys: &SigningKeys, apis: &Apis) -> Value {
+pub fn build_metadata(
+    issuer: &str,
+    keys: &SigningKeys,
+    apis: &Apis,
+    languages: &Languages,
+) -> Value {
     let id_token_algorithms: Vec<_> =
         Algorithm::ASYMMETRIC.into_iter().filter(|it| keys.supports(*it)).collect();
     let assertion_algorithms = [&[Algorithm::Hs256][..], &Algorithm::ASYMMETRIC].concat();
@@ -31,6 +37,7 @@ pub fn build_metadata(issuer: &str, keys: &SigningKeys, apis: &Apis) -> Value {
         "scopes_supported": scopes,
         "claims_supported": ["sub", "email", "email_verified", "sid", "auth_time", "iss", "acr", "amr"],
         "acr_values_supported": Level::ALL,
+        "ui_locales_supported": languages,
         "subject_types_supported": ["public"],
         "response_types_supported": ["code"],
         "response_modes_supported": ResponseMode::VARIANTS,

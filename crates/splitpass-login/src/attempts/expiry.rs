@@ -1,0 +1,106 @@
+//! The background job that finds the outcome of each login that this instance has not seen finish.
+//!
+//! Another instance may have finished it. That has left a session or an event, so a read suffices.
+
+use std::collections::HashMap;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::mpsc;
+
+use super::pending::Key;
+use crate::accounts::{EventOrigin, EventType};
+use crate::config::DatabaseLocation;
+use crate::database::{DatabaseError, params};
+use crate::jobs::repeat_job;
+use crate::service::Service;
+use crate::time::get_time_ms;
+
+const KEYS_PER_QUERY: usize = 500;
+/// Anyone can cause these events, so those beyond the queue are only logged and counted.
+const MAX_QUEUED_EVENT_COUNT: usize = 500;
+const EVENT_INTERVAL: Duration = Duration::from_millis(10);
+/// What the guide requires of the instances' clocks.
+const MAX_CLOCK_SKEW_MS: i64 = 1000;
+
+/// The id of the account, if the address has one.
+type Event = (Option<String>, EventOrigin);
+
+/// Events have a queue, because slow commits must not delay the tokens of finished logins.
+pub async fn run_job(service: Arc<Service>) {
+    let (sender, receiver) = mpsc::channel(MAX_QUEUED_EVENT_COUNT);
+    let expire = || expire_attempts(&service, &sender);
+    let interval = Duration::from_secs(1);
+    tokio::join!(
+        repeat_job(&service, "attempts", interval, expire),
+        store_events(&service, receiver)
+    );
+}
+
+async fn store_events(service: &Service, mut receiver: mpsc::Receiver<Event>) {
+    let store = &service.accounts.store;
+    while let Some(Some((id, origin))) = service.shutdown.run_until_cancelled(receiver.recv()).await
+    {
+        // An unknown address takes the same work, as with every other event.
+        let commit = store.record_event(id.as_deref(), EventType::UnfinishedLogin, origin);
+        tokio::join!(commit, tokio::time::sleep(EVENT_INTERVAL));
+    }
+    receiver.close();
+    while let Some((id, origin)) = receiver.recv().await {
+        store.report_event(id.as_deref(), EventType::UnfinishedLogin, &origin);
+    }
+}
+
+/// Returns `false`, because it handles all due starts.
+async fn expire_attempts(service: &Service, events: &mpsc::Sender<Event>) -> anyhow::Result<bool> {
+    let (attempts, store, time) = (&service.attempts, &service.accounts.store, get_time_ms());
+    let expired_time = time - attempts.timeout_ms;
+
+    for keys in attempts.pending.list_due_keys(time, expired_time).chunks(KEYS_PER_QUERY) {
+        let account_ids = apply_logins(service, keys).await?;
+        for (key, _) in keys {
+            let (source, username) = key;
+            let account_id = account_ids.get(username);
+            for start in attempts.pending.take_expired(key, expired_time) {
+                attempts.count_unfinished(username, || Some(store.derive_pseudonym(account_id?)));
+                let origin = EventOrigin { client_id: start.client_id, ..(*source).into() };
+                if let Err(error) = events.try_send((account_id.cloned(), origin)) {
+                    let (id, origin) = error.into_inner();
+                    store.report_event(id.as_deref(), EventType::UnfinishedLogin, &origin);
+                }
+            }
+        }
+    }
+    Ok(false)
+}
+
+/// Finishes the starts of `keys` that have a stored login, and returns the id of each username.
+async fn apply_logins(
+    service: &Service,
+    keys: &[(Key, i64)],
+) -> Result<HashMap<String, String>, DatabaseError> {
+    let is_alone = matches!(service.config.database, DatabaseLocation::Sqlite(_));
+    let skew_ms = if is_alone { 0 } else { MAX_CLOCK_SKEW_MS };
+    let sql = "WITH named AS MATERIALIZED (
+            SELECT id, username FROM accounts WHERE username = ANY($1) AND email IS NOT NULL)
+        SELECT username, named.id, sessions.source, login_time AS time FROM named
+        LEFT JOIN sessions ON account_id = named.id AND is_event_pending = 1 AND login_time >= $2
+        UNION ALL
+        SELECT username, named.id, source, time FROM named
+        JOIN events ON account_id = named.id AND time >= $2
+            AND type IN ('login', 'factor_requested')
+        ORDER BY time";
+    let usernames: Vec<_> = keys.iter().map(|((_, username), _)| username.clone()).collect();
+    let oldest_time = keys.iter().map(|(_, time)| *time).min().unwrap_or_default();
+    let mut account_ids = HashMap::new();
+    for row in service.database.query(sql, params![usernames, oldest_time - skew_ms]).await? {
+        let username: String = row.get(0)?;
+        let source = row.get::<Option<String>>(2)?.and_then(|text| text.parse::<IpAddr>().ok());
+        if let Some((source, login_time)) = source.zip(row.get::<Option<i64>>(3)?) {
+            service.attempts.apply_stored_login(&(source, username.clone()), login_time, skew_ms);
+        }
+        account_ids.insert(username, row.get(1)?);
+    }
+    Ok(account_ids)
+}
