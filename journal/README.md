@@ -108,6 +108,8 @@ another's file:
 - [Fewer products in the SIMD back ends](simd-formulas.md)
 - [When a client connects to a silent node](slow-nodes-and-connections.md)
 - [Three operators per login, and why real overloads still miss their targets](three-operators-per-login.md)
+- [Translations and branding](translations.md)
+- [Counting logins that never finish](unfinished-logins.md)
 - [Wake-ups and workers on a busy host](wake-ups.md)
 - [Where the time goes](where-the-time-goes.md)
 - [The client's side of a write in two datagrams](write-halves-in-the-client.md)
