@@ -435,5 +435,7 @@ mod tests {
         splitpass_fixtures::check_encoding::<AdminRequest>("version-4/admin-request");
         splitpass_fixtures::check_encoding::<AdminResponse>("version-4/admin-response");
         splitpass_fixtures::check_encoding::<AdminRequest>("version-6/admin-request");
+        splitpass_fixtures::check_encoding::<AdminRequest>("version-8/admin-request");
+        splitpass_fixtures::check_encoding::<AdminResponse>("version-8/admin-response");
     }
 }

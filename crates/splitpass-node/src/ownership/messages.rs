@@ -112,3 +112,14 @@ impl SourceRule {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn message_fixtures_are_unchanged() {
+        splitpass_fixtures::check_encoding::<PeerRequest>("version-8/peer-request-ownership");
+        splitpass_fixtures::check_encoding::<PeerResponse>("version-8/peer-response-ownership");
+    }
+}
