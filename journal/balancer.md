@@ -56,10 +56,70 @@ The twenty processes then ran with the siblings and the range's other nodes stop
 shed before the pause. The two slow nodes went from 256 partitions to 89 and 107 in seven and eight steps, about 11 s apart, and from 55% dropped packets to at most 2% within 110 s.
 The second kept shedding a little, because its siblings had reached 70%. The old version did not run in this setting.
 
-Not built: a pending state in the placement, in which clients stay with the old owner during the copy. It would remove forwarding altogether, for a second placement per step.
+At full size this version no longer cascaded, but the starved nodes still had 397 to 498 of 683 partitions after 220 s. Three changes followed it:
+
+| Change | Reason |
+|---|---|
+| A dead node's successor needs no longer a health than `--dead-after`. | With a short `--dead-after`, the 30 s of health delayed the takeover. |
+| Only its room limits what a successor takes from a dead node, unless it has no partition by which to measure it. | Steps kept the accounts without an operator for longer, and nothing is forwarded. |
+| A slow node keeps the partitions that are listed as lost. | They could return to the lost node and leave it again, with a second loss in one window. |
+
+## Third design: copy first, then switch
+
+### What a move must cost
+
+A starved node carries about 1,500 of its 5,000 logins/s. It must give up 480 to 520 partitions, about 5 million accounts, in the 140 s that detection and the last switch leave: **36,000 a second.**
+The network's 29 us per account follow from the rebuild in the fourth series. A node at the peak has 1.1 idle cores.
+
+| Who | Accounts/s | us per account | Cores |
+|---|---|---|---|
+| Each of five destinations | 7,200 | 47 to open, verify and store with IFMA, and 29 | 0.55 |
+| Each of four sources | 9,000 | About 15, and 29 | 0.4 |
+| Each of three, if two nodes of the range are starved | 24,000 | The same | 1.05 |
+| The starved node, if it were the source | 36,000 | At least 29 | 1.0 of its 0.8 |
+
+So one starved node in a range is feasible, and two are at the limit of the other three. The steps of the second design moved 8,000 to 13,000 accounts a second.
+
+### Choices
+
+| Question | Chosen | Rejected, and not built |
+|---|---|---|
+| Where is the pending state? | In the destination's memory and its report. | In the placement: twice the placements, and every node and client would learn of copies that may be abandoned. |
+| What is staged? | Only certified records. The takeover is unchanged, so no invariant depends on the copy. | Attempts: an abandoned copy would leave guesses behind. |
+| Who copies what? | Each sibling gets a chunk of about 14 s, and the next when half is left. | Shares by utilization: the first rehearsal gave five siblings 21, 16, 9, 1 and 1 partitions, and the longest queue set the time. |
+| How fast? | At most `--copy-rate` per source over all destinations, and less if either end is 80% busy. | Five independent downloads would each probe for the source's limit. |
+| Attestations? | None. They move 12 us from five destinations to three scans at the sources, which the range's quorum needs. | |
+| A lagging source | One slice in 5 s. | None at all: two liars would then set the pace. |
+| Which partitions first? | Each operator begins a fifth further on, so two slow nodes soon have few in common. | The busiest. Each has 9,800 hashed accounts, and the peak's busy ones are 1% of a node's load. A count per partition would save about 8 of 520, and fragment the placement. |
+| When does the old owner delete? | At 1,000 records a second after a lag. | At once: by estimate, 5 million deletions are minutes of a starved node's time. |
+
+A profile of a rebuild of 300,000 accounts over loopback, on a busy machine, gave 44 us per account at the destination and 37 at the four sources together. A quarter of the first is X25519, and a fifth of the
+second is SHA-512 for attestations and for checking each sent record's digest. The 15 us above are an estimate from that profile. That check is still made one record at a time.
+
+### Two faults that the count missed
+
+- A destination has no claims of a partition that it does not hold, so its survey asked the nodes that the peers had moved it from. After two operators had moved a partition, no third could.
+- Any reply with an unknown placement made a new client download pages from up to three operators. While balancers run, that is most logins. A client now waits until a round has stalled for 400 ms,
+  or it has been in use for 5 s. Fetching only at a retry made a login that needs a paused old owner take 3.1 s. The saving was not measured.
+
+### Rehearsals
+
+`scripts/measure-balancing` gives each of 30 nodes a sixth of a core, at 2,400 logins/s. Healthy nodes then use 60 to 70% of their time. Three nodes are starved, two of them in one range. Fixed costs take
+most of such a node's time, so it must give up nine tenths of its 64 partitions. The options were `--slow-after 10 --copy-rate 1100`. Each row is one run, on a machine that was busy with builds.
+
+| Version | Accounts | Starved nodes' partitions | Their dropped packets at the end | Busiest other node | Its dropped packets, worst 10 s |
+|---|---|---|---|---|---|
+| No balancer, 30 s | 1,200,000 | 64 | 70% | 71% | 0 |
+| Shares by utilization | 1,200,000 | 3, 6 and 3 after 100 s | 0.9% | 107% | 3.3% |
+| Equal chunks | 1,200,000 | 5, 8 and 3 after 100 s | 0 | 97% | 0 |
+| Also fewer downloads of placements, with uneven load from the start | 1,200,000 | 16, 20 and 8 after 110 s | 58% | 79% | 2.7% |
+NEW4
+**The generators of those runs were saturated,** with a new client for each login, and fell up to a minute behind. So they show the nodes' side only. The second design ran only in a lighter setting.
 
 ## Limits
 
+- A node that is stopped for part of each period shows a low utilization until it is saturated, so partitions can return to it too early. They return a quarter more at a time.
+- Two slow nodes of one operator are relieved one after the other.
 - A move needs three serving peers. With one operator paused and two slow nodes in a range, it copies from the other slow node, or not at all.
 - A node that dies within the second of its last partition's move, and owns no other, is no longer watched by the peers. Its successor waits until an administrator removes it.
 - A node with a failing disk answers and does not lag, so nothing moves. If it fails during a move, that step waits for an administrator.

@@ -38,7 +38,9 @@ Copying only from the predecessor would spare the peers' pages. It was not built
 - The wait is in memory, so a restart of the successor begins it again.
 - Residual evaluations do not move.
 
-## Changed earlier, without tests
+## Changed earlier
+
+`node/src/balance/tests.rs` tests both.
 
 - A move from a slow node ignored the lost ranges. A partition could return to a node that was listed as lost and leave it again, with a second loss in one window.
   Such partitions now stay until the loss expires.

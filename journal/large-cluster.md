@@ -5,7 +5,7 @@ and the default partitions are within 5% of equal. `scripts/measure-large-cluste
 
 ## Ten nodes per operator
 
-One run on a machine that was busy with builds, with 1,024 partitions, 100,000 accounts, 500 logins/s and 10 changes/s, before the balancer's steps were made smaller.
+One run on a machine that was busy with builds, with 1,024 partitions, 100,000 accounts, 500 logins/s and 10 changes/s, with the balancer's first design.
 
 | Phase | Result |
 |---|---|
