@@ -3,7 +3,7 @@ use std::collections::BTreeSet;
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
 use splitpass_protocol::cluster::{
-    Cluster, GeneratedCluster, Settings, ShardRange, generate_cluster,
+    Cluster, GeneratedCluster, OperatorChange, Settings, ShardMap, ShardRange, generate_cluster,
 };
 use splitpass_protocol::{NodeId, OperatorIndex, Partition, Timestamp};
 
@@ -208,6 +208,16 @@ fn an_idle_node_takes_a_dead_nodes_partitions_at_once_unless_it_has_none() {
     fixture.time_s += 7200;
     fixture.complete_moves();
     assert_eq!(fixture.run_round(&[2]), [7, 193]);
+}
+
+#[test]
+fn a_node_that_has_never_had_a_partition_begins_with_a_small_step() {
+    let mut fixture = Fixture::new(3);
+    let change = OperatorChange::SetShardMap(ShardMap::distribute(300, &[NodeId(1), NodeId(2)]));
+    fixture.cluster = fixture.cluster.change_own_entry(&fixture.setup.keys[0], change).unwrap();
+    fixture.complete_moves();
+    fixture.get_report(2).is_ready = false;
+    assert_eq!(fixture.run_round(&[1]), [143, 150, 7]);
 }
 
 #[test]
