@@ -113,8 +113,11 @@ most of such a node's time, so it must give up nine tenths of its 64 partitions.
 | Shares by utilization | 1,200,000 | 3, 6 and 3 after 100 s | 0.9% | 107% | 3.3% |
 | Equal chunks | 1,200,000 | 5, 8 and 3 after 100 s | 0 | 97% | 0 |
 | Also fewer downloads of placements, with uneven load from the start | 1,200,000 | 16, 20 and 8 after 110 s | 58% | 79% | 2.7% |
-NEW4
-**The generators of those runs were saturated,** with a new client for each login, and fell up to a minute behind. So they show the nodes' side only. The second design ran only in a lighter setting.
+| The same with long-lived clients | 600,000 | 13, 10 and 10 after 80 s | 33% | 101% | 8.0% |
+
+**The generators were saturated in every run,** and fell 1 to 60 s behind. So the table shows the nodes' side only, and no run shows that logins gain. In the last, 465 of 216,000 logins failed, 83 of them in a
+pause of 10 s. The control lost 553 in its pause, and 2 before it. The last run's nodes were the busiest. Its clients each download every placement, and use the old owners until then, but that cause was not isolated.
+The second design ran only in a lighter setting.
 
 ## Limits
 
