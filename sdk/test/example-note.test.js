@@ -109,17 +109,26 @@ test("a provider's reset is reported, and a later key needs the user's consent",
 
   await client.createAccountKey("bob", NEW_PASSWORD, issueTicket("bob", "recovery-code"));
   // A new device has only the note's key ID.
-  assert.match(await readNote(await logIn("bob", NEW_PASSWORD)), /key has been replaced/);
-  // The first device has its own pin, even if the back end withholds the note.
-  await reloadWithNote(await logIn("bob", NEW_PASSWORD, page), () => "");
-  assert.match(await readNote(page), /key has been replaced/);
-  await page.evaluate(axe.source);
-  assert.deepEqual((await page.evaluate(() => globalThis.axe.run())).violations, []);
+  const other = await logIn("bob", NEW_PASSWORD);
+  assert.match(await readNote(other), /replaced, so your note cannot be decrypted/);
+  await other.evaluate(axe.source);
+  assert.deepEqual((await other.evaluate(() => globalThis.axe.run())).violations, []);
+  assert.match(await submitForm(other, "Delete the note and start a new one"), /is deleted/);
+  assert.match(await submitForm(other, "Save", { "Private note": "second" }), /^Saved/);
 
-  assert.match(await submitForm(page, "Delete the note and start a new one"), /is deleted/);
-  assert.match(await submitForm(page, "Save", { "Private note": "second" }), /^Saved/);
-  await page.reload();
+  // The first device has its own pin, and its consent keeps the other's note.
+  assert.match(await readNote(await logIn("bob", NEW_PASSWORD, page)), /since your last login/);
+  assert.ok(await page.locator("#new-note-form").isHidden());
+  assert.match(await submitForm(page, "Use the new key"), /now uses the new key/);
   assert.equal(await readNote(page), "second");
+});
+
+test("a browser's pin outlasts an erasure, which changes the subject and drops the note", async () => {
+  const page = await signUpWithNote("frank");
+  await submitForm(page, "Log out");
+  await client.delete("frank", undefined, issueTicket("frank", "erase"));
+  await client.registerWithAccountKey("frank", NEW_PASSWORD);
+  assert.match(await readNote(await logIn("Frank", NEW_PASSWORD, page)), /since your last login/);
 });
 
 test("a rotation keeps the note, and an altered note is refused", async () => {

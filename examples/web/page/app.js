@@ -83,7 +83,7 @@ async function logIn(fields, password, options) {
   const { token, proof, sessionKey, operators, recoveryCode } = login;
   // `submitForm` shows the code if the back end fails.
   fields.unconfirmedCode = recoveryCode;
-  const noteKeys = await importNoteKeys(login.accountKey);
+  const noteKeys = await importNoteKeys(username, login.accountKey);
   const session = await startSession({ username, token, proof }, sessionKey, noteKeys, logoutCount);
   if (!session) return false;
   const newAccount = await decryptNote(session, { ...noteKeys, subject: session.subject });
@@ -155,10 +155,17 @@ const actions = {
     if (getElement("note").value !== note) return "Saved. Your later edits are not saved yet.";
     return "Saved. The application verified the request's MAC, and cannot read the note.";
   },
+  async "new-key-form"() {
+    if (!account?.noteKey) throw new OutdatedResult();
+    await pinKey(account);
+    await loadSession();
+    getElement("note").focus();
+    return "This browser now uses the new key.";
+  },
   async "new-note-form"() {
     if (!account?.noteKey) throw new OutdatedResult();
     await ignoreIfOutdated(Promise.all([saveNote(account, ""), pinKey(account)]));
-    showAccount({ ...account, lockMessage: undefined });
+    showAccount({ ...account, lockMessage: undefined, unlockForm: undefined });
     getElement("note").focus();
     return "The old note is deleted.";
   },
@@ -268,7 +275,8 @@ function showAccount(session) {
   if (!hasUnsavedNote) getElement("note").value = session?.note ?? "";
   getElement("note-form").hidden = Boolean(session?.lockMessage);
   getElement("note-lock").textContent = session?.lockMessage ?? "";
-  getElement("new-note-form").hidden = !(session?.lockMessage && session.noteKey);
+  for (const id of ["new-key-form", "new-note-form"])
+    getElement(id).hidden = id !== session?.unlockForm;
   document.querySelector("details").open = false;
   if (session) history.replaceState(null, "", "/");
   showSection();

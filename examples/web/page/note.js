@@ -3,6 +3,8 @@
 import { useKeyStore } from "/api.js";
 
 const IV_BYTES = 12;
+const KEY_WARNING =
+  "Continue only if you asked for a new key. Otherwise, somebody else may know it.";
 /** Why the note is locked. The first three are statuses of the account key. */
 const LOCK_MESSAGES = {
   absent: "This account has no encryption key, so it cannot keep a note. Ask support for a key.",
@@ -13,39 +15,46 @@ const LOCK_MESSAGES = {
     "Your password does not decrypt your encryption key. " +
     "Reset it with your recovery code to get your note back.",
   missing: "This browser does not hold your encryption key. Log out and log in again.",
-  replaced:
-    "Your encryption key has been replaced, so your note cannot be decrypted. " +
-    "Continue only if you asked for a new key. Otherwise, somebody else may know it.",
+  replaced: `Your encryption key has been replaced since your last login here. ${KEY_WARNING}`,
+  lost: `Your encryption key has been replaced, so your note cannot be decrypted. ${KEY_WARNING}`,
   altered: "Your note has been altered, so it cannot be decrypted.",
 };
 
 /** Converts a login's `accountKey` to a form that scripts can use but not read, current key first. */
-export async function importNoteKeys({ status, current, previous }) {
+export async function importNoteKeys(typedUsername, { status, current, previous }) {
   const keys = new Map();
   for (const { key, keyId } of [current, previous].filter(Boolean)) {
     const usages = ["encrypt", "decrypt"];
     keys.set(keyId, await crypto.subtle.importKey("raw", key, "AES-GCM", false, usages));
     key.fill(0);
   }
-  return { status, keys };
+  // The back end could avoid a pin under the subject or the username that it supplies.
+  return {
+    status,
+    keys,
+    pinName: `key-id ${typedUsername.normalize("NFKC").trim().toLowerCase()}`,
+  };
 }
 
 /**
- * Returns `session` with its decrypted `note`, or with a `lockMessage`. Its `noteKey` is the account's
- * current key, if there is one.
+ * Returns `session` with its decrypted `note`, or with a `lockMessage` and the ID of any
+ * `unlockForm`. Its `noteKey` is the account's current key, if there is one.
  */
 export async function decryptNote(session, noteKeys) {
-  const { status, keys } = noteKeys?.subject === session.subject ? noteKeys : { status: "missing" };
+  const { status, keys, pinName } =
+    noteKeys?.subject === session.subject ? noteKeys : { status: "missing" };
   if (status !== "available") return { ...session, note: "", lockMessage: LOCK_MESSAGES[status] };
   const [[keyId, key]] = keys;
-  const account = { ...session, note: "", noteKey: { keyId, key } };
+  const account = { ...session, note: "", noteKey: { keyId, key, pinName } };
+  const lockNote = (lockMessage, unlockForm) => ({ ...account, lockMessage, unlockForm });
 
-  // The note pins its key for every device. This browser's pin holds if the back end drops the note.
+  // The note pins its key for every device.
   const [noteKeyId, text] = session.note.split(".");
-  const pinnedKeyId = await useKeyStore((store) => store.get(`key-id ${session.subject}`));
-  if ([noteKeyId, pinnedKeyId].some((id) => id && !keys.has(id))) {
-    return { ...account, lockMessage: LOCK_MESSAGES.replaced };
-  }
+  if (session.note && !keys.has(noteKeyId)) return lockNote(LOCK_MESSAGES.lost, "new-note-form");
+  // This browser's pin holds if the back end withholds or replaces the note.
+  const pinnedKeyId = await useKeyStore((store) => store.get(pinName));
+  if (pinnedKeyId && !keys.has(pinnedKeyId))
+    return lockNote(LOCK_MESSAGES.replaced, "new-key-form");
   await pinKey(account);
   if (!session.note) return account;
   try {
@@ -55,7 +64,7 @@ export async function decryptNote(session, noteKeys) {
     const plaintext = await crypto.subtle.decrypt(algorithm, keys.get(noteKeyId), ciphertext);
     return { ...account, note: new TextDecoder("utf-8", { ignoreBOM: true }).decode(plaintext) };
   } catch {
-    return { ...account, lockMessage: LOCK_MESSAGES.altered };
+    return lockNote(LOCK_MESSAGES.altered, "new-note-form");
   }
 }
 
@@ -68,8 +77,8 @@ export async function encryptNote(account, note) {
 }
 
 /** Makes this browser accept only the account's current key, and one that a rotation links to it. */
-export function pinKey({ subject, noteKey }) {
-  return useKeyStore((store) => store.put(noteKey.keyId, `key-id ${subject}`));
+export function pinKey({ noteKey }) {
+  return useKeyStore((store) => store.put(noteKey.keyId, noteKey.pinName));
 }
 
 function buildAlgorithm({ subject }, iv) {
