@@ -17,7 +17,7 @@ const MAX_RATE: f64 = 1e7;
 /// The longest emulated round trip or jitter.
 const MAX_DELAY_MS: f64 = 10_000.0;
 
-/// A whole run. Rates and counts are totals over all generators. `docs/internals/benchmarks.md` lists the keys.
+/// A whole run. Rates and counts are totals over all generators.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Workload {
