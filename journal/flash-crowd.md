@@ -27,3 +27,8 @@ their relays, with 0.2% loss each way, and the relays have [the peak's round tri
 
 - The region at 80 ms had a p99 of 1,134 ms without any fault or overload. That suggests TCP's timeouts after a loss.
 - In the pause, one node lost 1.3 cores to steal and shed 30%. Its range then needed operator 5, whose node shed 14%. A session check sent 3.3 datagrams, and more in the pause.
+
+## Full size: questions
+
+1. Does the whole flash crowd hold on the most machines that are available, 510 of 4 vCPUs? If not, which rate does?
+2. With those nodes' spare capacity, is an operator current within 60 s after two minutes of 5,000 changes/s?
