@@ -35,7 +35,7 @@ test("every manifest and source enters it, with the files that the sources inclu
   const includedPaths = sources
     .filter((path) => path.startsWith("crates/") || path.startsWith("examples/"))
     .flatMap((path) =>
-      [...readFile(path).matchAll(/"([\w./-]+\.(?:css|html|in|js|sql|svg|txt|json))"/g)].map(
+      [...readFile(path).matchAll(/"([\w./-]+\.(?:css|ftl|html|in|js|sql|svg|txt|json|yaml))"/g)].map(
         ([, name]) => join(dirname(path), name),
       ),
     )
