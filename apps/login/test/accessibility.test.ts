@@ -44,7 +44,7 @@ it("has accessible views, and a login that needs only the keyboard", async () =>
   }
 
   await page.goto(`${deployment.origin}/login`);
-  await page.waitForFunction("document.activeElement.tagName === 'H1'");
+  await page.waitForFunction(() => document.activeElement?.tagName === "H1");
   await page.keyboard.press("Tab");
   await page.keyboard.type(email);
   await page.keyboard.press("Tab");

@@ -167,7 +167,9 @@ describe("a branding directory", () => {
     device.context.on("response", (it) => statuses.set(new URL(it.url()).pathname, it.status()));
     const page = await device.open("/login");
     await page.getByRole("link", { name: "Join <i>Shop</i> at Example" }).waitFor();
-    await page.waitForFunction("document.querySelector('header img').naturalWidth === 80");
+    await page.waitForFunction(
+      () => document.querySelector<HTMLImageElement>("header img")?.naturalWidth === 80,
+    );
     assert.equal(await page.locator("header img").getAttribute("alt"), "Example");
     assert.match(String(await page.locator("[rel=icon]").getAttribute("href")), /branding\/icon/);
     const color = "getComputedStyle(document.querySelector('a')).color";

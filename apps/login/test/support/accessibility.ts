@@ -12,7 +12,8 @@ import { waitForHeading } from "./device.js";
  */
 export async function checkView(page: Page, title: string): Promise<void> {
   await waitForHeading(page, title);
-  await page.waitForFunction(`document.title === ${JSON.stringify(`${title} – Example`)}`);
+  // Playwright evaluates a string again at each poll, which the page's policy refuses.
+  await page.waitForFunction((expected) => document.title === expected, `${title} – Example`);
   await page.evaluate(axe.source);
   for (const [colorScheme, width] of [
     ["dark", 320],
