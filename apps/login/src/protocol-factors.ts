@@ -27,7 +27,7 @@ export interface FactorsPageData {
   factors: FactorSummary[];
   /** Each change needs it. */
   isLoginFresh: boolean;
-  /** What the session can add only after an e-mailed link. */
+  /** What the session can add or remove only after an e-mailed link. */
   kindsNeedingLink: FactorKind[];
   /** The authorization request at `returnPath` needs the level `acr`. */
   stepUp: { acr: string; returnPath: string } | null;

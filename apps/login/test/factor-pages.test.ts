@@ -117,6 +117,13 @@ for (const database of DATABASES) {
       }
 
       await page.goto(`${deployment.origin}/account/factors`);
+      await submitAndExpect(page, `Remove ${names[2]}`, "Confirm that it is you");
+      await page.goto(await device.requestLink(page, email));
+      await submitAndExpect(page, "Log in", PROMPT, { Password: PASSWORD });
+      await page.getByText("I want to use a backup code").click();
+      await submitAndExpect(page, "Use the backup code", "Second factors", {
+        "Backup code": backupCodes[1],
+      });
       for (const name of [names[0], names[2]]) {
         await submitForm(page, `Remove ${name}`);
         await check(page, "Remove this factor?");

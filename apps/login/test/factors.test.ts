@@ -379,6 +379,23 @@ for (const database of DATABASES) {
       assert.equal(reply.code, "too_many_factors");
     });
 
+    it("removes no passkey for a code's session without an e-mailed link", async () => {
+      const user = await createProtectedUser(deployment);
+      await addSecurityKey(user.agent, deployment.origin);
+      const phisher = await enterPassword(deployment, user);
+      assert.equal(await submitProof(phisher, user.app.createCode()), "ok");
+      const { factors } = await readFactorsPage(phisher);
+      const removeFactor = async (kind: string) => {
+        const id = factors.find((it) => it.kind === kind)?.id ?? "";
+        return (await phisher.post("account/factors/remove", { id })).code;
+      };
+      assert.equal(await removeFactor("passkey"), "link_required");
+      assert.equal(await removeFactor("totp"), undefined);
+      assert.equal(await removeFactor("passkey"), "link_required");
+      await phisher.post("link/claim", await deployment.requestLinkToken("login", user.email));
+      assert.equal(await removeFactor("passkey"), undefined);
+    });
+
     it("changes factors only after a fresh login, which includes a factor", async () => {
       const user = await createProtectedUser(deployment);
       const { agent, subject } = user;

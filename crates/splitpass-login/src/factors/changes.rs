@@ -1,7 +1,8 @@
 //! Adding and removing factors.
 //!
 //! Each change needs a fresh login. A factor above the session's level also needs an e-mailed link,
-//! or a thief of the password, or of a phished code, could give that level to itself.
+//! or a thief of the password, or of a phished code, could give that level to itself, or take it
+//! from the owner.
 
 use http::HeaderValue;
 use serde::{Deserialize, Serialize};
@@ -150,11 +151,9 @@ pub async fn remove_factor(
     (browser, session, account): (&Browser, &Session, &mut Account),
     id: &str,
 ) -> Result<HeaderValue, ApiError> {
-    require_fresh_login(session)?;
     let factors = list_factors(transaction, &account.id).await?;
-    if !factors.iter().any(|factor| factor.id == id) {
-        return Err(ErrorCode::InvalidRequest.into());
-    }
+    let factor = factors.iter().find(|factor| factor.id == id).ok_or(ErrorCode::InvalidRequest)?;
+    authorize_change(transaction, (browser, session, account), factor.kind).await?;
     let shown_factor = if factors.iter().any(|it| it.id != id && it.kind != FactorKind::BackupCodes)
     {
         delete_factor(transaction, &account.id, id).await?;
@@ -207,18 +206,27 @@ pub async fn remove_factors(
     Ok(factor_count)
 }
 
-/// Returns the account's factors.
-async fn authorize_addition(
+async fn authorize_change(
     transaction: &AccountTransaction<'_>,
     (browser, session, account): (&Browser, &Session, &Account),
     kind: FactorKind,
-) -> Result<Vec<Factor>, ApiError> {
+) -> Result<(), ApiError> {
     require_fresh_login(session)?;
     if kind.get_level() > session.get_level()
         && !has_mail_permit(transaction, browser, account).await?
     {
         return Err(ErrorCode::LinkRequired.into());
     }
+    Ok(())
+}
+
+/// Returns the account's factors.
+async fn authorize_addition(
+    transaction: &AccountTransaction<'_>,
+    (browser, session, account): (&Browser, &Session, &Account),
+    kind: FactorKind,
+) -> Result<Vec<Factor>, ApiError> {
+    authorize_change(transaction, (browser, session, account), kind).await?;
     let factors = load_factors(transaction.store, transaction, &account.id).await?;
     let count_kind = |kind| factors.iter().filter(|it| it.get_kind() == kind).count();
     let totp_count = count_kind(FactorKind::Totp);

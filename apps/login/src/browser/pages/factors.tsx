@@ -83,7 +83,7 @@ function FactorItem({ factor, ...props }: Props & { factor: FactorSummary }) {
       <Form
         button={formatText("factor-remove", { name: label })}
         variant="secondary"
-        onSubmit={() => Promise.resolve(findPrerequisite(props) ?? view)}
+        onSubmit={() => Promise.resolve(findPrerequisite(props, kind) ?? view)}
       />
     </li>
   );
@@ -159,7 +159,7 @@ function AdditionForms({ kinds, ...props }: Props & { kinds: FactorKind[] }) {
   );
 }
 
-/** Returns the view that must precede a change, or the addition of `kind`. A link includes a login. */
+/** Returns the view that must precede a change, such as one to a factor of `kind`. A link includes a login. */
 function findPrerequisite(props: Props, kind?: FactorKind) {
   const { account, isLoginFresh, kindsNeedingLink, returnPath } = props;
   if (kind && kindsNeedingLink.includes(kind)) {
