@@ -1,13 +1,16 @@
 // The administrative API, against its OpenAPI description and the commands.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
+import { request } from "node:http";
 import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
 
 import { sql } from "kysely";
 import * as oidc from "openid-client";
 
+import { TIMEOUT_MS } from "../../../sdk/test/support/processes.js";
 import {
   ADMINISTRATION_CONFIG,
   AdministrationClient,
@@ -16,14 +19,22 @@ import {
   getToken,
   ROLES,
 } from "./support/administration.js";
-import { createAddress, DATABASES, Deployment, waitUntil } from "./support/deployment.js";
-import { createProtectedUser } from "./support/factors.js";
+import {
+  createAddress,
+  DATABASES,
+  Deployment,
+  NEW_PASSWORD,
+  waitUntil,
+} from "./support/deployment.js";
+import { createProtectedUser, enterPassword, submitProof } from "./support/factors.js";
 import { RelyingParty } from "./support/openid-client.js";
 import { UserAgent } from "./support/user-agent.js";
 
 type Entry = Record<"id" | "actor" | "source" | "operation" | "target" | "result", string | null>;
-type History = Record<"logins" | "changes" | "sessions", Record<string, unknown>[]>;
+type History = Record<"logins" | "changes" | "sessions" | "factors", Record<string, unknown>[]>;
 
+/** As in `administration/server.rs`. */
+const MAX_CALL_COUNT = 32;
 const NAMES = Object.keys(description.paths).map((path) => path.replace("/v1/", ""));
 
 for (const database of DATABASES) {
@@ -305,6 +316,46 @@ for (const database of DATABASES) {
       assert.deepEqual(
         (await api.call("show-account", { account: user.email })).offline_grants,
         [],
+      );
+    });
+
+    it("suspends an account while a reader's calls wait for their bodies", async (context) => {
+      const { email } = await deployment.createUser();
+      const headers = { authorization: `Bearer ${getToken("reader")}`, expect: "100-continue" };
+      const startCall = () => {
+        const call = request(`${api.origin}/v1/show-account`, { method: "POST", headers });
+        context.after(() => call.on("error", () => {}).destroy());
+        return once(call, "continue", { signal: AbortSignal.timeout(TIMEOUT_MS) });
+      };
+      await Promise.all(Array.from({ length: MAX_CALL_COUNT }, startCall));
+      await startCall();
+      assert.equal((await api.call("suspend-account", { account: email })).result, "suspended");
+    });
+
+    it("audits a dry run as one", async () => {
+      const changed_before = "2001-01-01T00:00:00Z";
+      await api.call("require-new-passwords-by-date", { changed_before, dry_run: true });
+      await api.call("require-new-passwords-by-list?dry_run=true", createAddress());
+      await api.call(
+        `require-new-passwords-by-list?changed_before=${changed_before}`,
+        createAddress(),
+      );
+      const targets = (await listEntries(3)).map((entry) => entry[3]);
+      assert.deepEqual(targets, [`${changed_before} dry_run`, "dry_run", changed_before]);
+    });
+
+    it("exports the provider's last reset, and the number of unused backup codes", async () => {
+      const { email, username, backupCodes } = await createProtectedUser(deployment);
+      const ticket = await deployment.issueTicket(username, "reset");
+      const [client, startTime] = [await deployment.createClient(), Date.now()];
+      await client.reset(username, undefined, NEW_PASSWORD, { ticket });
+      const agent = await enterPassword(deployment, { email, password: NEW_PASSWORD });
+      assert.equal(await submitProof(agent, backupCodes[0]), "ok");
+      const exported = await api.call<History>("export-account", { account: email });
+      assert.ok(Date.parse(String(exported.provider_reset_time)) >= startTime);
+      assert.deepEqual(
+        exported.factors.map((factor) => factor.unused_code_count),
+        [null, 9],
       );
     });
 

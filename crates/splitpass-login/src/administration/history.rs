@@ -8,7 +8,7 @@ use strum::IntoEnumIterator as _;
 use super::{Context, Output, Result};
 use crate::accounts::session_list::list_browser_sessions;
 use crate::accounts::{Account, EventCategory, list_events};
-use crate::database::Database;
+use crate::database::{Database, params};
 use crate::factors::list_factors;
 use crate::mail::find_language;
 use crate::oidc::list_offline_grants;
@@ -40,6 +40,9 @@ async fn describe_account(
     let username = Username::parse(&account.username).map_err(anyhow::Error::from)?;
     let password_time = (account.password_time > 0).then(|| format_time(account.password_time));
     let language = find_language(database, &account.email).await?;
+    let sql = "SELECT provider_reset_time FROM accounts WHERE id = $1";
+    let row = database.query_optional(sql, params![&account.id]).await?;
+    let reset_time = row.map(|row| row.get::<Option<i64>>(0)).transpose()?.flatten();
     let summary: Record = vec![
         ("email", json!(account.email)),
         ("subject", json!(account.id)),
@@ -50,6 +53,7 @@ async fn describe_account(
         ("email_verified", json!(account.is_email_verified)),
         ("recovery_code_saved", json!(account.codes.created > 0 && account.codes.is_saved())),
         ("password_time", json!(password_time)),
+        ("provider_reset_time", json!(reset_time.map(format_time))),
         ("new_password_required", json!(account.is_new_password_required)),
         ("language", json!(language)),
     ];
@@ -103,6 +107,7 @@ async fn list_devices(
             ("kind", json!(it.kind)),
             ("name", it.name.into()),
             ("last_use_time", it.use_time.map(format_time).into()),
+            ("unused_code_count", it.code_count.into()),
         ]
     });
     let sessions =

@@ -59,7 +59,7 @@ pub struct ListSelection {
 pub struct DateSelection {
     /// Such as 2030-12-31T18:00:00+01:00, or 2030-12-31 for the start of that day in UTC
     #[arg(value_name = "TIME")]
-    pub changed_before: PastTime,
+    changed_before: PastTime,
     /// Only count the accounts
     #[arg(long)]
     #[serde(default)]
@@ -181,6 +181,23 @@ fn read_list(file: &InputFile) -> Result<List> {
         }
     }
     Ok(List { column, kind, lines, rejections })
+}
+
+impl ListSelection {
+    pub(super) fn format_audit_target(&self) -> Option<String> {
+        format_audit_target(self.changed_before, self.dry_run)
+    }
+}
+
+impl DateSelection {
+    pub(super) fn format_audit_target(&self) -> Option<String> {
+        format_audit_target(Some(self.changed_before), self.dry_run)
+    }
+}
+
+fn format_audit_target(changed_before: Option<PastTime>, is_dry_run: bool) -> Option<String> {
+    let parts = [changed_before.map(|it| it.to_string()), is_dry_run.then(|| "dry_run".into())];
+    Some(parts.into_iter().flatten().join(" ")).filter(|text| !text.is_empty())
 }
 
 impl<'a> Flagger<'a> {

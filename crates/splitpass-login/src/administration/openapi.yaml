@@ -349,8 +349,8 @@ components:
       type: object
       required:
         [email, subject, pseudonym, username, audit_account_id, state, email_verified,
-         recovery_code_saved, password_time, new_password_required, language, factors, sessions,
-         offline_grants, logins, failures, links, changes]
+         recovery_code_saved, password_time, provider_reset_time, new_password_required, language,
+         factors, sessions, offline_grants, logins, failures, links, changes]
       properties:
         email: { type: string }
         subject: { type: string, description: The `sub` of OpenID Connect }
@@ -364,6 +364,10 @@ components:
           type: [string, "null"]
           format: date-time
           description: When the password was set, if that is known
+        provider_reset_time:
+          type: [string, "null"]
+          format: date-time
+          description: When the service first saw the last reset by a ticket
         new_password_required: { type: boolean }
         language: { type: [string, "null"], description: The language of its notices }
         factors: { type: array, items: { $ref: "#/components/schemas/Factor" } }
@@ -375,12 +379,13 @@ components:
         changes: { $ref: "#/components/schemas/History" }
     Factor:
       type: object
-      required: [time, kind, name, last_use_time]
+      required: [time, kind, name, last_use_time, unused_code_count]
       properties:
         time: { $ref: "#/components/schemas/Time" }
         kind: { type: string }
         name: { type: string }
         last_use_time: { type: [string, "null"], format: date-time }
+        unused_code_count: { type: [integer, "null"], description: Of backup codes }
     Session:
       type: object
       required: [time, source, applications]
@@ -469,7 +474,9 @@ components:
         actor: { type: string, description: "The token's name, or the command's user" }
         source: { type: string, description: "An IP address, or `command`" }
         operation: { type: string }
-        target: { type: [string, "null"], description: "A pseudonym, a `client_id` or a time" }
+        target:
+          type: [string, "null"]
+          description: A pseudonym, a `client_id`, or a selection's time and `dry_run`
         result:
           type: [string, "null"]
           description: "`ok` or an error's code. It is null during the call, and after a crash."

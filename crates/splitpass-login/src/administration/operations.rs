@@ -131,9 +131,8 @@ impl Operation {
                 Some(clients::get_id(metadata)?.to_owned())
             }
             Self::RemoveClient { client_id } => Some(clients::check_id(client_id)?.to_owned()),
-            Self::RequireNewPasswordsByDate(selection) => {
-                Some(selection.changed_before.to_string())
-            }
+            Self::RequireNewPasswordsByList(selection) => selection.format_audit_target(),
+            Self::RequireNewPasswordsByDate(selection) => selection.format_audit_target(),
             _ => None,
         };
         Ok((None, target))

@@ -171,13 +171,14 @@ impl ApiServer {
             let names = OperationKind::VARIANTS.iter().format(", ");
             Error::NotFound(format!("expected POST /v1/NAME, where NAME is one of {names}"))
         })?;
+        // A slow body must not hold a permit.
+        let operation = self.read_operation(kind, role, head, body).await;
         // A closed connection must not cancel an operation, or its audit entry.
         let (permit, tasks) = (acquire_permit(&self.call_permits).await, self.tasks.clone());
         let call = tasks.spawn(async move {
             let _permit = permit;
             let service = &self.public_server.service;
-            let (operation, _file_permit) = match self.read_operation(kind, role, head, body).await
-            {
+            let (operation, _file_permit) = match operation {
                 Ok(operation) => operation,
                 Err(error) => {
                     let entry = start_entry(&service.database, &actor, kind, None).await?;
