@@ -130,6 +130,7 @@ function defineTests(database: DatabaseName): void {
       await deployment.logIn({ ...user, password: NEW_PASSWORD });
     },
     "a suspension": ({ email }) => deployment.runCommand("suspend-account", email),
+    "a required new password": ({ email }) => deployment.runCommand("require-new-password", email),
     "a deletion": async (user) => {
       const proof = await deployment.prove(await deployment.getUsername(user.email), PASSWORD);
       await (await deployment.logIn(user)).post("account/delete", proof);

@@ -118,3 +118,19 @@ it("resets a password with a link and the recovery code together", async () => {
   assert.equal(await device.continueFlow(page), "Your account");
   assert.equal(device.savedCodes.length, 1);
 });
+
+it("takes a link and the recovery code for a required new password, and refuses the old one", async () => {
+  await using device = await deployment.createDevice();
+  const { email, recoveryCode = "" } = await deployment.createUser();
+  await deployment.runCommand("require-new-password", email);
+  const page = await device.open(await deployment.requestLink("forgot-password", email));
+  const submitPassword = (password: string) =>
+    submitForm(page, "Set the password", {
+      "Recovery code": recoveryCode,
+      "New password": password,
+    });
+  await submitPassword(PASSWORD);
+  assert.equal(await waitForResult(page), "error: Choose a password other than your current one.");
+  await submitPassword(NEW_PASSWORD);
+  assert.equal(await device.continueFlow(page), "Your account");
+});
