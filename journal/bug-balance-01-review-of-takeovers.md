@@ -9,7 +9,7 @@ its partitions. The tests in `tools/sim/tests/simulation/recovery/resharding/pla
 |---|---|---|---|
 | 1 | The successor fetched only the predecessor's first 1 MiB of attempts. | 8 more guesses behind 30,000 unknown names | It copies all pages before the fence. After the fence it fetches the first page and the newer entries: two requests in place of six. |
 | 2 | Any corrupt row cleared every fenced epoch, and a predecessor without one was skipped. | 8 more guesses after a corrupt row of the feed | Only lost records, Paxos state and attempts clear an epoch, and only in their partitions. A predecessor without one still gives the attempts that it has. |
-| 3 | A node that had claimed and never served was the predecessor of the next claimant, as when a second balancer's placement wins. | 8 more guesses | That node first completes its own copy. |
+| 3 | A node that had claimed and never served was the predecessor of the next claimant, as when a second balancer's placement wins. | 8 more guesses | The claimant also asks that node's predecessors, by their [links](bug-balance-02-review-of-moves.md). |
 | 4 | A fenced predecessor that reported to the balancer, but whose export failed or took over 8 s, blocked the takeover for ever. | Unserved when the tests ended, after 3 and 69 minutes | See below. |
 | 5 | A node that was fenced while it probed its peers for a repair kept its fenced epoch. | A source despite a lost row | The repair clears the epoch again after the probes. |
 
@@ -33,7 +33,6 @@ Copying only from the predecessor would spare the peers' pages. It was not built
 ## What remains
 
 - After a restart of either node, or with a predecessor of release 0.4.1, the whole log crosses behind the fence.
-- A node remembers one predecessor. If an unfinished move goes from B to C and back to B, the entries that A recorded after the copies can be lost. No test covers that.
 - An administrator's resharding does not wait for a predecessor, so that it can remove a dead one.
 - The wait is in memory, so a restart of the successor begins it again.
 - Residual evaluations do not move.

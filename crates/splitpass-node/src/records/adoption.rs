@@ -31,6 +31,8 @@ pub(crate) enum Source {
     Live,
     /// With a whole range, which the peers already have or get by comparing digests.
     Bulk,
+    /// For a partition that this node does not serve. It is stored only in place of an older record.
+    Replacement,
 }
 
 /// A verified record, ready to store.
@@ -108,7 +110,7 @@ pub(crate) async fn adopt_in_chunks(
     let mut adopted_count = 0;
     for chunk in records.chunks(CHUNK_SIZE) {
         // A follower after an outage would otherwise fill the store's memory, and fail logins.
-        if source == Source::Bulk || records.len() > CHUNK_SIZE {
+        if source != Source::Live || records.len() > CHUNK_SIZE {
             node.store.wait_for_capacity().await;
         }
         adopted_count += adopt_chunk(node, chunk, source, attested_digests)?;
@@ -191,7 +193,9 @@ fn store_records(
 ) -> Result<usize, Refusal> {
     let (mut adopted, mut conflicting): (Vec<&Record>, Vec<&Record>) = Default::default();
     let mut guard = node.lock_account(&records[0].record.account);
-    guard.admit_records()?;
+    if source != Source::Replacement {
+        guard.admit_records()?;
+    }
     let (is_complete, mut new_writes) = (guard.get_row().data == DataState::Complete, Vec::new());
     let (mut changes, mut audit_lines) = (RecordBatch::new(node), AuditLines::default());
     let is_new_range = is_range_empty(node, records.iter().map(|it| &it.record.account));
@@ -201,7 +205,9 @@ fn store_records(
         let (version, held_version) =
             (row.get_version(), held.as_ref().map(RecordRow::get_version));
         conflicting.extend(held_version.filter(|it| it.conflicts_with(&version)).map(|_| record));
-        if !version.supersedes(held_version.as_ref()) {
+        if !version.supersedes(held_version.as_ref())
+            || source == Source::Replacement && held.is_none()
+        {
             continue;
         }
         log_provider_writes(node, record);

@@ -16,7 +16,9 @@ use super::compare::{Coverage, Peer, SHORT_TIMEOUT, build_invalid_response};
 use super::{MAX_RECORDS_PER_MESSAGE, PeerRequest, PeerResponse};
 use crate::ownership::partitions::{DataState, iter_partitions};
 use crate::records::summary::contains_account;
-use crate::records::{BucketRange, FeedCursor, MAX_VERSIONS_PER_MESSAGE, Source, Summary};
+use crate::records::{
+    BucketRange, FeedCursor, FeedPage, MAX_VERSIONS_PER_MESSAGE, Source, Summary,
+};
 use crate::{Node, PeerError};
 
 /// The time between two reads of a peer's feed that reached its end.
@@ -26,7 +28,7 @@ const ASSIGNMENT_INTERVAL: Duration = Duration::from_secs(2);
 /// The least time between two comparisons with one peer. Writes in flight make digests differ.
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(5);
 /// The most pages of a feed that one poll reads. A malicious peer's feed may be endless.
-const MAX_PAGES_PER_POLL: usize = 16;
+pub(super) const MAX_PAGES_PER_POLL: usize = 16;
 /// How long a follower waits for another to fetch records, which are probably the same ones.
 const FETCH_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 /// The longest that a slow peer or a long downtime delays a node in [`read_feeds`].
@@ -74,7 +76,7 @@ pub(crate) async fn read_feeds(node: &Arc<Node>) {
     node.environment.run_with_timeout(CATCH_UP_TIMEOUT, join_all(Vec::from_iter(polls))).await;
 }
 
-fn list_assignments(
+pub(super) fn list_assignments(
     node: &Node,
     partitions: impl IntoIterator<Item = Partition>,
 ) -> BTreeMap<(OperatorIndex, NodeId), Assignment> {
@@ -131,16 +133,7 @@ async fn poll_feed(peer: &Peer, ranges: &[BucketRange]) -> Result<Option<Summary
     for _ in 0..MAX_PAGES_PER_POLL {
         let cursor: Option<FeedCursor> =
             node.store.read(Table::Metadata, &cursor_key).map_err(Refusal::from)?;
-        let request = PeerRequest::ReadFeed { ranges: ranges.to_vec(), cursor };
-        let page = match peer.call(request, SHORT_TIMEOUT).await? {
-            PeerResponse::Feed(page)
-                if page.entries.len() <= MAX_VERSIONS_PER_MESSAGE
-                    && page.entries.iter().all(|entry| contains_account(ranges, &entry.0)) =>
-            {
-                page
-            }
-            _ => return Err(build_invalid_response("a page of the feed within the ranges")),
-        };
+        let page = fetch_feed_page(peer, ranges, cursor).await?;
         if !page.entries.is_empty() {
             let lock = node.repair.fetch_lock.lock();
             let _guard = node.environment.run_with_timeout(FETCH_LOCK_TIMEOUT, lock).await;
@@ -159,4 +152,21 @@ async fn poll_feed(peer: &Peer, ranges: &[BucketRange]) -> Result<Option<Summary
         }
     }
     Ok(None)
+}
+
+pub(super) async fn fetch_feed_page(
+    peer: &Peer,
+    ranges: &[BucketRange],
+    cursor: Option<FeedCursor>,
+) -> Result<FeedPage, PeerError> {
+    let request = PeerRequest::ReadFeed { ranges: ranges.to_vec(), cursor };
+    match peer.call(request, SHORT_TIMEOUT).await? {
+        PeerResponse::Feed(page)
+            if page.entries.len() <= MAX_VERSIONS_PER_MESSAGE
+                && page.entries.iter().all(|entry| contains_account(ranges, &entry.0)) =>
+        {
+            Ok(page)
+        }
+        _ => Err(build_invalid_response("a page of the feed within the ranges")),
+    }
 }

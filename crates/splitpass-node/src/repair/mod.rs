@@ -9,6 +9,7 @@ mod replacement;
 mod scheduler;
 mod serve;
 mod sync;
+mod unserved;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,6 +30,7 @@ pub(super) use self::handover::hand_over_records;
 pub(super) use self::replacement::replace_partial_records;
 pub(super) use self::serve::handle_peer_request;
 pub(super) use self::sync::{announce_record, fetch_account, sync_account};
+pub(super) use self::unserved::{list_unserved_partitions, replace_stale_records};
 use super::{Node, NodeParameters};
 use crate::records::{
     Attestation, BucketRange, FeedCursor, FeedPage, Record, RecordVersion, Summary,
@@ -72,7 +74,7 @@ pub enum PeerRequest {
     },
     /// Answered by [`PeerResponse::Feed`].
     ReadFeed {
-        /// The accounts that the sender serves.
+        /// The accounts that the sender holds.
         ranges: Vec<BucketRange>,
         /// From the previous page.
         cursor: Option<FeedCursor>,
@@ -118,7 +120,7 @@ pub enum PeerResponse {
     Attestation(Attestation, OperatorSignature),
     /// What a download must know to spare the node.
     Load {
-        /// Whether clients' requests have to wait for a worker, or leave the workers little idle time.
+        /// Whether clients' requests have to wait for a worker.
         is_backlogged: bool,
     },
 }

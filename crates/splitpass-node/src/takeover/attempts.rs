@@ -131,11 +131,13 @@ pub(super) async fn import_remaining(source: &Source<'_>) -> Result<(), PeerErro
     import_final_pages(source, Some(source.get_first_account()), PAGE_TIMEOUT).await
 }
 
-async fn import_final_pages(
+/// Each request waits for `timeout`, or [`PAGE_TIMEOUT`] if that is longer.
+pub(super) async fn import_final_pages(
     source: &Source<'_>,
     mut next_account: Option<AccountId>,
     timeout: Duration,
 ) -> Result<(), PeerError> {
+    let timeout = timeout.max(PAGE_TIMEOUT);
     while let Some(first_account) = next_account {
         next_account = import_page(source, first_account, true, timeout).await?.next_account;
     }
@@ -152,7 +154,7 @@ pub(super) async fn fetch_predecessor_log(
     let source = predecessor.build_source(node, partition);
     let timeout = succession::select_timeout(node, partition);
     let page = fetch_page(&source, source.get_first_account(), None, true, timeout).await?;
-    import_final_pages(&source, page.next_account, timeout.max(PAGE_TIMEOUT)).await?;
+    import_final_pages(&source, page.next_account, timeout).await?;
     Ok(page)
 }
 
@@ -228,9 +230,6 @@ pub(super) async fn export_new_attempts(
     copied: Option<AttemptWatermark>,
     is_final: bool,
 ) -> Result<PeerResponse, Refusal> {
-    if sender == node.operator && is_final {
-        import_for_successor(node, export).await?;
-    }
     let watermark = read_watermark(node, sender, &export.first_account);
     let min_expiry = copied
         .zip(watermark)
@@ -263,37 +262,6 @@ pub(super) async fn export_new_attempts(
     };
     let (rows, next_account) = export_page(node, sender, export, read_page).await?;
     Ok(PeerResponse::NewAttempts { rows, next_account, watermark })
-}
-
-/// Completes the copy from this node's own predecessor, if this node claimed `export.source_epoch` and
-/// never served it. The successor knows of no earlier owner. Each such step lowers the epoch.
-async fn import_for_successor(node: &Arc<Node>, export: ExportRequest) -> Result<(), Refusal> {
-    let partition = node.get_partition(&export.first_account);
-    let predecessors = &node.takeover.predecessors;
-    let Some(predecessor) = predecessors.get_by_claim_epoch(partition, export.source_epoch) else {
-        return Ok(());
-    };
-    let source = predecessor.build_source(node, partition);
-    let id = source.address.id;
-    let is_required = succession::is_required(node, partition, id);
-    if export.first_account != source.get_first_account()
-        || !is_required && !node.is_reachable(node.operator, id)
-    {
-        return Ok(());
-    }
-    let import = async {
-        // It may have missed the claim, and still serve.
-        let request = PeerRequest::AnnounceClaim(predecessor.claim.clone());
-        source.request_page(request).await?;
-        copy_attempts(&source).await?;
-        import_remaining(&source).await
-    };
-    match import.await {
-        Err(error) if is_required => {
-            Err(Refusal::NotReady(format!("cannot copy the attempts of node {}: {error}", id.0)))
-        }
-        _ => Ok(()),
-    }
 }
 
 /// Returns `None` unless the node serves the partition of `account`, or is the fenced predecessor of

@@ -17,7 +17,8 @@ use super::pass::{
 use super::precopy::Sources;
 use super::succession::Predecessor;
 use super::{
-    OperatorState, PeerRequest, PeerResponse, approval_copies, attempts, call, succession,
+    OperatorState, PeerRequest, PeerResponse, approval_copies, attempts, call, claimants,
+    succession,
 };
 use crate::ownership::{SignedClaim, SourceRule};
 use crate::peer::{build_response_error, build_variant_error};
@@ -146,6 +147,11 @@ async fn fetch_predecessor_state(
         Ok(state) => state,
         Err(error) => return (None, Err(error)),
     };
+    if state.is_none()
+        && let Err(error) = claimants::import_linked_attempts(node, partition, predecessor).await
+    {
+        return (None, Err(error));
+    }
     let log = attempts::fetch_predecessor_log(node, partition, predecessor).await;
     // Its data may have been damaged meanwhile.
     let is_complete = log.is_ok() && state.is_some() && matches!(fetch_state().await, Ok(Some(_)));
@@ -174,7 +180,7 @@ fn begin_serving(
     // Every reply waits for the log, in which the imported state precedes this row.
     guard.set_complete(batch)?;
     event.emit_when_durable(node);
-    Ok(())
+    Ok(node.takeover.claimants.remove_links(node, partition)?)
 }
 
 /// Returns whether enough of `sources` served under their operator's highest known epoch. A source

@@ -52,7 +52,7 @@ pub enum PeerRequest {
         is_final: bool,
     },
     /// Fences the previous owner. Answered by [`PeerResponse::OperatorState`] if it still has all
-    /// that it had when it last served.
+    /// that it had when it last served, and has had no other successor.
     Succeed {
         /// One of the claim's partitions.
         partition: Partition,
@@ -80,6 +80,13 @@ pub enum PeerRequest {
     },
     /// Answered by [`PeerResponse::Revocations`].
     ExportRevocations(ExportRequest),
+    /// Fences a node of the sender's operator. Answered by [`PeerResponse::Claimants`].
+    ListClaimants {
+        /// One of the claim's partitions.
+        partition: Partition,
+        /// The claim of the sender.
+        claim: SignedClaim,
+    },
 }
 
 /// The response to a [`PeerRequest`].
@@ -135,6 +142,13 @@ pub enum PeerResponse {
     Approvals(Vec<ApprovalCopy>),
     /// One page of ticket revocations. A page that is not full is the last.
     Revocations(Vec<Revocations>),
+    /// See [`PeerRequest::ListClaimants`].
+    Claimants {
+        /// The receiver's predecessors and successors since it last served the partition.
+        ids: Vec<NodeId>,
+        /// The claims that the receiver has recorded.
+        claims: Box<PartitionClaims>,
+    },
 }
 
 /// What a fenced node has of a partition, and no other operator.

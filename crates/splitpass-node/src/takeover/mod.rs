@@ -5,6 +5,7 @@
 mod approval_copies;
 mod approval_repair;
 mod attempts;
+mod claimants;
 mod damage;
 mod fence;
 mod import;
@@ -43,7 +44,7 @@ pub use self::own_copies::MergeError;
 pub use self::statistics::{OperatorLiveness, RecoveryStatistics};
 use super::{Node, NodeParameters, PeerError, StoreOrigin};
 use crate::ownership::{heartbeat, position};
-use crate::shares;
+use crate::{repair, shares};
 
 pub(super) struct State {
     takeovers: pass::Takeovers,
@@ -51,12 +52,14 @@ pub(super) struct State {
     approval_copies: approval_copies::CopyIndex,
     attempt_copies: attempts::Copies,
     predecessors: succession::Predecessors,
+    claimants: claimants::Claimants,
     detection_times: damage::DetectionTimes,
     staging: staging::Staging,
     /// Distinguishes this process from another one with the same node number.
     process_nonce: [u8; 16],
     is_storing: AtomicBool,
     is_staging: AtomicBool,
+    is_replacing_records: AtomicBool,
     is_repairing_approvals: AtomicBool,
     /// Shared by repairs of corrupt rows, takeovers and deletions, which must not overlap on one partition.
     is_moving_data: AtomicBool,
@@ -77,11 +80,13 @@ impl State {
             approval_copies: approval_copies::CopyIndex::default(),
             attempt_copies: attempts::Copies::default(),
             predecessors: succession::Predecessors::load(parameters)?,
+            claimants: claimants::Claimants::load(parameters)?,
             detection_times: damage::DetectionTimes::default(),
             staging: staging::Staging::default(),
             process_nonce: parameters.environment.generate_bytes(),
             is_storing: AtomicBool::new(false),
             is_staging: AtomicBool::new(false),
+            is_replacing_records: AtomicBool::new(false),
             is_repairing_approvals: AtomicBool::new(false),
             is_moving_data: AtomicBool::new(false),
             is_recovering_shares: AtomicBool::new(false),
@@ -118,7 +123,10 @@ pub(super) async fn handle_peer_request(
             revocations::export_revocations(node, sender, request).await
         }
         PeerRequest::Succeed { partition, claim } => {
-            succession::export_operator_state(node, sender, partition, claim)
+            succession::export_operator_state(node, sender, partition, claim).await
+        }
+        PeerRequest::ListClaimants { partition, claim } => {
+            claimants::export_claimants(node, sender, partition, claim).await
         }
         PeerRequest::HoldApproval { epoch, copy } => {
             approval_copies::hold_copy(node, sender, epoch, copy).await
@@ -154,6 +162,13 @@ async fn run_maintenance(node: Arc<Node>) {
         }
         if staging::update_entries(&node) {
             spawn_exclusive(&node, |state| &state.is_staging, staging::run_pass);
+        }
+        if !repair::list_unserved_partitions(&node).is_empty() {
+            spawn_exclusive(
+                &node,
+                |state| &state.is_replacing_records,
+                repair::replace_stale_records,
+            );
         }
         if !node.store.list_damaged_ranges().is_empty() {
             spawn_exclusive(&node, |state| &state.is_moving_data, damage::run_pass);

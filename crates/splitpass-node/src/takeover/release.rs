@@ -8,7 +8,7 @@ use splitpass_protocol::store::StoreError;
 
 use super::{PeerRequest, PeerResponse, call};
 use crate::ownership::SourceRule;
-use crate::ownership::partitions::{DataState, iter_partitions};
+use crate::ownership::partitions::DataState;
 use crate::{Node, records, repair, shares, upcalls};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -17,21 +17,16 @@ const RECENT_LAG_PAUSE: Duration = Duration::from_millis(250);
 
 /// Returns the partitions that this node neither serves, owns nor stages, but still has data of.
 pub(super) fn list_moved_partitions(node: &Node) -> Vec<Partition> {
-    let cluster = node.get_cluster();
-    iter_partitions(&cluster)
-        .filter(|partition| {
-            node.ownership.partitions.get_data_state(*partition) == DataState::Incomplete
-                && !node.is_assigned(&cluster, *partition)
-                && !node.lock_partition(*partition).is_staged()
-        })
-        .collect()
+    let mut partitions = repair::list_unserved_partitions(node);
+    partitions.retain(|partition| !node.lock_partition(*partition).is_staged());
+    partitions
 }
 
 /// Deletes each moved partition that its new owner durably serves, with this node's records and shares.
 pub(super) async fn run_pass(node: Arc<Node>) {
     for partition in list_moved_partitions(&node) {
         let cluster = node.get_cluster();
-        if is_takeover_due(&node) {
+        if is_other_pass_due(&node) {
             return;
         }
         let owner = cluster.get_owner(node.operator, partition);
@@ -52,9 +47,11 @@ pub(super) async fn run_pass(node: Arc<Node>) {
     }
 }
 
-/// A takeover is more urgent than a deletion, and cannot run at the same time.
-fn is_takeover_due(node: &Node) -> bool {
-    !super::pass::list_missing_partitions(node).is_empty()
+/// Takeovers and repairs are more urgent than a deletion, and cannot run at the same time.
+fn is_other_pass_due(node: &Node) -> bool {
+    !node.store.list_damaged_ranges().is_empty()
+        || !super::pass::list_missing_partitions(node).is_empty()
+        || super::lost_votes::has_proof(&*node.store)
 }
 
 async fn delete_partition(node: &Arc<Node>, partition: Partition) -> Result<(), StoreError> {
@@ -74,5 +71,5 @@ async fn pause_deletion(node: &Node) -> bool {
         return true;
     }
     node.environment.sleep(RECENT_LAG_PAUSE).await;
-    !is_takeover_due(node)
+    !is_other_pass_due(node)
 }

@@ -18,7 +18,7 @@ use splitpass_protocol::message::Refusal;
 use crate::ownership::PartitionRange;
 use crate::{Node, PeerError, repair, shares};
 
-/// A copy gets no writes, so it keeps replaced credentials. It is deleted unless it is assigned within this time.
+/// A complete copy is deleted unless it is assigned within this time.
 const COPY_LIFETIME: Duration = Duration::from_secs(120);
 /// The partitions that are copied at once. Their downloads take turns, and only their round trips overlap.
 const WINDOW: usize = 8;

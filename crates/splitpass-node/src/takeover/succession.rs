@@ -19,8 +19,8 @@ use splitpass_protocol::{AccountId, NodeId, OperatorIndex, Partition, Timestamp}
 
 use super::import::Source;
 use super::messages::{ExportedApproval, OperatorState};
-use super::{PeerRequest, PeerResponse, call};
-use crate::ownership::{PartitionRange, SignedClaim, SourceRule, heartbeat};
+use super::{PeerRequest, PeerResponse, call, claimants};
+use crate::ownership::{SignedClaim, SourceRule};
 use crate::paxos::Approval;
 use crate::peer::{build_response_error, build_variant_error};
 use crate::records::storage::{parse_key, read_version};
@@ -103,6 +103,7 @@ impl Predecessors {
         let predecessor = (earlier.map(|earlier| (earlier.address, earlier.epoch)))
             .or_else(|| (holder.id != node.id).then(|| (holder.clone(), epoch)));
         if let Some((address, epoch)) = predecessor {
+            node.takeover.claimants.add_link(node, partition, address.id)?;
             let (predecessor, mut batch) =
                 (Predecessor { address, epoch, claim: signed.clone() }, WriteBatch::default());
             batch.put(Table::Metadata, &build_row_key(partition), &predecessor);
@@ -117,16 +118,6 @@ impl Predecessors {
         let guard = node.lock_partition(partition);
         let last_claim = guard.get_row().claims[node.operator.to_offset()].as_ref();
         self.by_partition.lock().get(&partition).filter(|it| Some(&it.claim) == last_claim).cloned()
-    }
-
-    /// Returns the predecessor if this store has claimed `partition` under `epoch` and never served it.
-    pub(super) fn get_by_claim_epoch(
-        &self,
-        partition: Partition,
-        epoch: u32,
-    ) -> Option<Predecessor> {
-        let is_claimed = |it: &&Predecessor| it.epoch < epoch && epoch <= it.claim.claim.epoch;
-        self.by_partition.lock().get(&partition).filter(is_claimed).cloned()
     }
 
     /// Notes that three peers have granted the claim to `partition`, and its predecessor has failed.
@@ -260,21 +251,19 @@ pub(super) fn is_state_lost(error: &PeerError) -> bool {
 }
 
 /// Answers [`PeerRequest::Succeed`].
-pub(super) fn export_operator_state(
+pub(super) async fn export_operator_state(
     node: &Node,
     sender: OperatorIndex,
     partition: Partition,
     signed: SignedClaim,
 ) -> Result<PeerResponse, Refusal> {
-    let cluster = node.get_cluster();
-    PartitionRange::from_partition(partition).validate(&cluster)?;
-    if sender != node.operator {
-        let reason = format!("operator {sender} is not operator {}", node.operator);
-        return Err(Refusal::InvalidRequest(reason));
-    }
-    heartbeat::record_relayed_claims(node, &[signed])?;
+    let successor = signed.claim.node;
+    claimants::record_successor(node, sender, partition, signed).await?;
     let guard = node.lock_partition(partition);
-    let served_epoch = guard.get_fenced_epoch().ok_or(Refusal::StaleEpochs(guard.get_epochs()))?;
+    // Another successor may have served since, under a claim that the sender never saw.
+    let is_only_successor = node.takeover.claimants.list_links(partition) == [successor];
+    let served_epoch = guard.get_fenced_epoch().filter(|_| is_only_successor);
+    let served_epoch = served_epoch.ok_or(Refusal::StaleEpochs(guard.get_epochs()))?;
     if !node.ownership.partitions.is_checked() {
         return Err(Refusal::NotReady("the node has yet to check its store".to_owned()));
     }

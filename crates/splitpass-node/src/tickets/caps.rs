@@ -88,8 +88,12 @@ impl Caps {
         let (shares, remainder) = divide_cap(&cluster, node.operator, &registrar);
         // A previous owner serves its partitions until their new owner has copied them.
         let node_cap = shares[&cluster.get_owner(node.operator, partition).id];
-        let unknown_count =
-            self.lock_windows(node)?.get(&UNKNOWN_REGISTRAR).map_or(0, |it| it.digests.len());
+        // A staged or moved copy has records too, whose tickets another node counts.
+        let is_own = |it: &&AcceptedTicket| {
+            node.is_serving(it.partition) || node.is_assigned(&cluster, it.partition)
+        };
+        let unknown_count = (self.lock_windows(node)?.get(&UNKNOWN_REGISTRAR))
+            .map_or(0, |it| it.tickets.values().filter(is_own).count());
         let node_cap = node_cap.saturating_sub(unknown_count as u64);
         let Digest(digest) = hash_with_domain("splitpass/1/ticket-id", &(account, claims));
         let ticket = AcceptedTicket { registrar: registrar.0, digest, partition };

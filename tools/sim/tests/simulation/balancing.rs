@@ -206,6 +206,34 @@ fn a_client_downloads_a_placement_only_if_it_stays_in_use_or_needs_it() {
     });
 }
 
+#[test]
+fn a_new_client_finds_the_new_owners_if_the_previous_ones_forward_nothing() {
+    let faults: [fn(&Fixture, u8); 2] =
+        [|fixture, operator| fixture.simulation.crash(get_name(operator)), Fixture::split_operator];
+    for (index, fault) in faults.into_iter().enumerate() {
+        for operators in [&[1, 2][..], &[1, 2, 3], &[1, 2, 3, 4]] {
+            let fixture = Fixture::new(11);
+            let simulation = &fixture.simulation;
+            simulation.block_on(async {
+                for &operator in operators {
+                    fixture.publish_moves(&[operator]);
+                    fixture.wait_until(MINUTE, || fixture.is_served_by(operator, 2)).await;
+                }
+                operators.iter().for_each(|operator| fault(&fixture, *operator));
+                simulation.sleep(10 * SECOND).await;
+                for (password, expected) in [(PASSWORD, "ok"), ("wrong", "invalid_credentials")] {
+                    let code = fixture.log_in(&simulation.create_client(), password).await;
+                    assert_eq!(code, expected, "fault {index} at {operators:?}");
+                }
+                let client = simulation.create_client();
+                let result =
+                    client.delete(&fixture.username, PASSWORD, Default::default()).await.map(drop);
+                assert!(result.is_ok(), "fault {index} at {operators:?}: {result:?}");
+            });
+        }
+    }
+}
+
 /// The destination has none of the partition, and so none of the peers' claims to it.
 #[test]
 fn a_partition_moves_after_two_other_operators_have_moved_it() {

@@ -73,6 +73,8 @@ fn message_fixtures_are_unchanged() {
     check_encoding::<Reply>("version-8/reply");
     check_encoding::<KeyPayload>("version-8/key-payload");
     check_encoding::<paxos::PeerResponse>("version-8/peer-response-write");
+    check_encoding::<takeover::PeerRequest>("version-8/peer-request-takeover");
+    check_encoding::<takeover::PeerResponse>("version-8/peer-response-takeover");
     check_encoding::<WriteBatch>("version-1/log-batch");
 }
 

@@ -62,6 +62,26 @@ fn nodes_of_one_operator_share_its_cap() {
 }
 
 #[test]
+fn resets_in_a_staged_copy_do_not_count_against_its_nodes_share() {
+    let fixture =
+        Fixture::with_config(2, SimulationConfig { node_counts: [2; 5], ..Default::default() });
+    limit_registrar(&fixture, &ALL, false, 2);
+    fixture.write_with_new_ticket(Action::Reset).unwrap();
+    let cluster = fixture.get_cluster();
+    let partition = cluster.get_partition(&fixture.account);
+    for name in fixture.list_nodes() {
+        fixture.get_node(name).stage_partitions(&[partition], 100).unwrap();
+    }
+    fixture.advance_time(10 * SECOND);
+    let get_owner = |partition| cluster.get_owner(ALL[0], partition).id;
+    let has_other_owner = |index: &usize| {
+        let account = AccountId::derive(cluster.get_id(), &format!("user-{index}"));
+        get_owner(cluster.get_partition(&account)) != get_owner(partition)
+    };
+    assert_eq!(reset_new_account(&fixture, (0..).find(has_other_owner).unwrap()), Ok(()));
+}
+
+#[test]
 fn cap_keeps_its_count_across_restarts_and_reshardings() {
     let fixture = Fixture::new(4);
     limit_registrar(&fixture, &ALL, false, 2);

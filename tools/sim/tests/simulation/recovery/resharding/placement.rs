@@ -2,6 +2,7 @@
 //!
 //! Only operator 1 sees these guesses, as if two liars had evaluated them too.
 
+use rand::RngExt as _;
 use splitpass_protocol::cluster::{Placement, ShardRange};
 use splitpass_sim::NetworkConditions;
 
@@ -26,7 +27,11 @@ impl Fixture {
     fn with_guess_window(guess_window_s: u32) -> Self {
         let mut config = SimulationConfig::default();
         config.settings.guess_window_s = guess_window_s;
-        let simulation = Simulation::with_config(1, config);
+        Self::with_config(1, config)
+    }
+
+    fn with_config(seed: u64, config: SimulationConfig) -> Self {
+        let simulation = Simulation::with_config(seed, config);
         let cluster = simulation.get_cluster();
         let is_in_partition = |name: &String| {
             cluster.get_partition(&AccountId::derive(cluster.get_id(), name)) == PARTITION
@@ -61,14 +66,18 @@ impl Fixture {
         assert!(is_served, "node {id} does not serve within {timeout:?}");
     }
 
-    /// Sends `count` guesses to operator 1, and returns how many it evaluates.
-    async fn count_evaluations(&self, count: usize) -> usize {
+    async fn send_guess(&self) -> Result<StartResponse, Refusal> {
         let guesser =
             Guesser::new(self.simulation.get_cluster(), self.simulation.create_client_driver());
+        let guess = guesser.prepare_guess(&self.username, "wrong");
+        send_guess(&mut guess.expect("the input is valid"), 1).await
+    }
+
+    /// Sends `count` guesses to operator 1, and returns how many it evaluates.
+    async fn count_evaluations(&self, count: usize) -> usize {
         let mut evaluation_count = 0;
         for _ in 0..count {
-            let mut guess = guesser.prepare_guess(&self.username, "wrong");
-            match send_guess(guess.as_mut().expect("the input is valid"), 1).await {
+            match self.send_guess().await {
                 Ok(_) => evaluation_count += 1,
                 Err(Refusal::Throttled { .. } | Refusal::Busy) => {}
                 Err(refusal) => panic!("{refusal}"),
@@ -87,6 +96,14 @@ impl Fixture {
 
     async fn count_freed_guesses(&self) -> usize {
         self.count_evaluations(PUBLIC_ATTEMPT_COUNT).await
+    }
+
+    /// Drops the requests that announce the claims of `claimant`, and the heartbeats that ask for them.
+    fn hide_claims(&self, claimant: NodeName) {
+        drop_peer_requests(&self.simulation, move |sender, receiver, request| {
+            sender == claimant && is_claim(request)
+                || receiver == claimant && matches!(request, PeerRequest::Ownership(_))
+        });
     }
 
     /// Drops the requests to node 1 for which `is_dropped` holds.
@@ -108,6 +125,16 @@ fn is_final_export(request: &takeover::PeerRequest) -> bool {
 
 fn is_state_request(request: &takeover::PeerRequest) -> bool {
     matches!(request, takeover::PeerRequest::Succeed { .. })
+}
+
+fn is_claim(request: &PeerRequest) -> bool {
+    use takeover::PeerRequest::{AnnounceClaim, GetApprovals, RecordClaim, Succeed};
+    matches!(
+        request,
+        PeerRequest::Takeover(
+            RecordClaim { .. } | AnnounceClaim(_) | Succeed { .. } | GetApprovals { .. }
+        )
+    )
 }
 
 #[test]
@@ -188,6 +215,95 @@ fn move_that_supersedes_an_incomplete_one_frees_no_guess() {
             fixture.wait_until_served_by(id, MINUTE).await;
             assert_eq!(fixture.count_freed_guesses().await, 0, "node {id}");
         });
+    }
+}
+
+/// Only node 1 has served, and it exports nothing until the last node of `ids` has claimed.
+#[test]
+fn incomplete_moves_that_return_to_a_claimant_free_no_guess() {
+    for (ids, is_restarted) in [(&[3, 2][..], false), (&[3, 2], true), (&[3, 2, 3], false)] {
+        let fixture = Fixture::new();
+        fixture.simulation.block_on(async {
+            fixture.exhaust_guesses().await;
+            fixture.drop_requests(is_state_request);
+            fixture.publish_move(2);
+            fixture.wait_until_fenced().await;
+            fixture.drop_requests(|it| is_state_request(it) || is_export(it));
+            for &id in ids {
+                fixture.publish_move(id);
+                fixture.simulation.sleep(MINUTE).await;
+            }
+            if is_restarted {
+                (1..=3).for_each(|id| fixture.simulation.restart(NodeName::new(1, id)));
+            }
+            fixture.simulation.network.clear_interceptor();
+            fixture.wait_until_served_by(ids[ids.len() - 1], 3 * MINUTE).await;
+            assert_eq!(fixture.count_freed_guesses().await, 0, "{ids:?}, {is_restarted}");
+        });
+    }
+}
+
+/// Nobody hears of node 2's claims. Node 3 then serves under the same epoch, or a lower one.
+#[test]
+fn move_to_a_node_with_an_unannounced_claim_frees_no_guess() {
+    for claim_duration in [2 * SECOND, MINUTE] {
+        let fixture = Fixture::new();
+        fixture.hide_claims(NodeName::new(1, 2));
+        fixture.simulation.block_on(async {
+            fixture.publish_move(2);
+            fixture.simulation.sleep(claim_duration).await;
+            fixture.publish_move(3);
+            fixture.wait_until_served_by(3, MINUTE).await;
+            fixture.exhaust_guesses().await;
+            fixture.publish_move(2);
+            fixture.simulation.network.clear_interceptor();
+            fixture.wait_until_served_by(2, 3 * MINUTE).await;
+            assert_eq!(fixture.count_freed_guesses().await, 0, "{claim_duration:?}");
+        });
+    }
+}
+
+/// Each step moves or stages the partition, restarts a node, or changes which requests are lost.
+#[test]
+fn random_moves_free_no_guess_and_end_with_an_owner_that_serves() {
+    for seed in 0..12 {
+        let fixture = Fixture::with_config(seed, SimulationConfig::default());
+        let simulation = &fixture.simulation;
+        let sample_id = || simulation.scheduler.sample(|rng| rng.random_range(1..=3_u16));
+        let (mut owner, mut evaluation_count) = (1, 0);
+        simulation.block_on(async {
+            for _ in 0..30 {
+                let (name, is_sender) =
+                    (NodeName::new(1, sample_id()), simulation.scheduler.sample_bool(0.5));
+                match simulation.scheduler.sample(|rng| rng.random_range(0..10)) {
+                    0 => simulation.restart(name),
+                    1 => simulation
+                        .get_node(name)
+                        .stage_partitions(&[PARTITION], 100)
+                        .expect("it is valid"),
+                    2 => fixture.hide_claims(name),
+                    3 => drop_peer_requests(simulation, move |sender, receiver, request| {
+                        name == if is_sender { sender } else { receiver }
+                            && matches!(request, PeerRequest::Takeover(it)
+                                if is_final_export(it) || is_state_request(it))
+                    }),
+                    4 => simulation.network.clear_interceptor(),
+                    _ => {
+                        owner = name.id.0;
+                        fixture.publish_move(owner);
+                    }
+                }
+                simulation.sleep(simulation.scheduler.sample_duration(SECOND, 15 * SECOND)).await;
+                if simulation.scheduler.sample_bool(0.3) {
+                    evaluation_count += usize::from(fixture.send_guess().await.is_ok());
+                }
+            }
+            simulation.network.clear_interceptor();
+            simulation.sleep(MINUTE).await;
+            fixture.wait_until_served_by(owner, 3 * MINUTE).await;
+            evaluation_count += fixture.count_freed_guesses().await;
+        });
+        assert!(evaluation_count <= PUBLIC_ATTEMPT_COUNT, "seed {seed}: {evaluation_count}");
     }
 }
 

@@ -7,10 +7,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::FutureExt as _;
 use futures::future::{join, select};
 use splitpass_node::balance::{LoadSample, Policy};
+use splitpass_node::records::LoginRecord;
 use splitpass_node::takeover::RecoveryStatistics;
 use splitpass_node::{Node, takeover};
 use splitpass_protocol::NodeId;
 use splitpass_protocol::cluster::{Placement, ShardRange};
+use splitpass_protocol::encoding::decode;
+use splitpass_protocol::store::{Store as _, Table};
 use splitpass_sim::balancer::{LoadModel, SimulatedBalancer};
 use splitpass_sim::{Host, NodeName, SimulationConfig};
 
@@ -198,6 +201,54 @@ fn a_node_that_has_lagged_deletes_a_thousand_records_a_second() {
         let duration = fixture.scheduler.get_elapsed_time() - start_time;
         assert!(expected_s.contains(&duration.as_secs()), "{duration:?}");
     }
+}
+
+fn has_credential(fixture: &Fixture, id: u16, record: &Record) -> bool {
+    let disk = fixture.get_disk(NodeName::new(5, id));
+    let row = disk.get(Table::Logins, &record.account.0).expect("the disk works");
+    row.is_some_and(|row| decode::<LoginRecord>(&row).expect("it is valid").account.is_some())
+}
+
+/// The scrub needs the rest of the time within which a credential must be erased.
+#[test]
+fn a_staged_copy_loses_a_deleted_credential_within_half_a_minute() {
+    let (fixture, records) = start_cluster(1000);
+    get_node(&fixture, 2).stage_partitions(&[PARTITION], 10_000).expect("it is valid");
+    fixture.advance_time(15 * SECOND);
+    assert!(has_credential(&fixture, 2, &records[0]));
+    announce_deletions(&fixture, &ALL_OPERATORS, &records[..1]);
+    wait_until(&fixture, 30 * SECOND, || !has_credential(&fixture, 2, &records[0]));
+    assert!(has_credential(&fixture, 2, &records[1]));
+}
+
+#[test]
+fn a_copy_that_awaits_its_deletion_loses_a_deleted_credential_and_gains_no_record() {
+    let (fixture, records) = start_cluster(40_000);
+    get_node(&fixture, 1).record_load(LAGGING_SAMPLE);
+    publish_move(&fixture);
+    wait_until(&fixture, 60 * SECOND, || is_moved(&fixture));
+    wait_until(&fixture, 10 * SECOND, || !has_credential(&fixture, 1, &records[0]));
+    let deleted_records = [records[0].clone(), records[39_999].clone()];
+    assert!(has_credential(&fixture, 1, &deleted_records[1]));
+    announce_deletions(&fixture, &[1, 2, 3, 4], &deleted_records);
+    wait_until(&fixture, 30 * SECOND, || !has_credential(&fixture, 1, &deleted_records[1]));
+    let row = fixture.get_disk(get_name(5)).get(Table::Records, &records[0].account.0);
+    assert_eq!(row, Ok(None));
+}
+
+#[test]
+fn a_slow_deletion_does_not_delay_the_repair_of_a_corrupt_row() {
+    let (fixture, _) = start_cluster(16_000);
+    let kept_records = build_records_with(&fixture, 1, |account| account.0[0] %= 64);
+    preload(&fixture, &ALL_OPERATORS, &kept_records);
+    get_node(&fixture, 1).record_load(LAGGING_SAMPLE);
+    publish_move(&fixture);
+    wait_until(&fixture, 20 * SECOND, || is_moved(&fixture));
+    wait_until(&fixture, 5 * SECOND, || get_node(&fixture, 1).count_stored_records() < 15_000);
+    let (disk, key) = (fixture.get_disk(get_name(5)), &kept_records[0].account.0);
+    disk.corrupt_row(Table::Logins, key);
+    assert!(disk.get(Table::Logins, key).is_err());
+    wait_until(&fixture, 5 * SECOND, || disk.get(Table::Logins, key).is_ok_and(|it| it.is_some()));
 }
 
 #[test]

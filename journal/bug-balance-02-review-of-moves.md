@@ -1,0 +1,51 @@
+# Redirected moves that forgot attempts, and copies that kept deleted credentials
+
+**Found by** a language model that had written none of commits 63de0d37, b0d339a7 and e259abf5. Fault 1 was [known](bug-balance-01-review-of-takeovers.md).
+Each fault has a simulator test that failed before its fix. A, B and C are nodes of one operator, whose 8 open entries only two liars share.
+
+| | Fault | Before | Fix |
+|---|---|---|---|
+| 1 | An unfinished move went from A to B to C and back to B. B's second claim overwrote its only reference to A. | 4 more guesses | Links, below |
+| 2 | No peer heard of B's claim, and C then served under the same epoch or a lower one. When the partition went to B, it still took A as its predecessor. By the code, it also got the approvals from before C. | 8 more guesses | Links, and A gives its state only to its first successor. |
+| 3 | No write reached a staged copy, or a moved one that awaited its slow deletion. Both outlast the bound on [erasure](../docs/internals/storage.md#erasure). | A deleted credential stayed until the copy was deleted | The node reads the peers' feeds every 10 s, and replaces the records that it still holds. |
+| 4 | A slow deletion held the flag that repairs of corrupt rows and of lost votes need. | The row was not repaired during the deletion | The deletion stops for them, as for a takeover. The lost vote has no test. |
+| 5 | Recent resets in a staged copy counted against the destination's share of the ticket cap, for an hour even if the copy was abandoned. | `CapReached` with an unused share | Only those of partitions that it serves or owns count. |
+
+## Finding every node that may have served
+
+| Option | Result |
+|---|---|
+| Keep a list of predecessors in place of one | It fixes 1 only. In 2, B has never succeeded C. |
+| Notice C's claim in a probe | B's higher claim replaces it at the peers as soon as a heartbeat carries that. |
+| Ask all siblings | Any dead sibling would delay the takeover by the attempts' lifetime. |
+| Links | Built. A node stores whom it has succeeded and who has succeeded it, until it next serves. C cannot serve without asking A, so A links B to C. |
+
+The claimant follows the links itself, with a set of visited nodes, in place of the nested calls between siblings. It does so only if the predecessor gives no state.
+An ordinary move has no further request, and one more sync at the predecessor.
+
+For fault 3, deleting faster would make a relieved node shed again. Comparing digests would list 64 versions for each write.
+
+## Tried without a finding
+
+- 300 seeds of 30 random steps: moves among three nodes, stagings, restarts, unannounced claims and lost exports. No guess was freed, and the last owner always served.
+  Without the links, one of the 12 committed seeds fails.
+- A new client logs in, is told of a wrong password, and deletes its account while the previous owners of up to four operators are down or cannot forward.
+- By reading: serving, voting, attesting and exporting to peers all need a complete partition, which only the takeover's last step sets. A node clears its fenced epoch before
+  it deletes a row. Staging skips a partition of which the node has anything. The guess window cannot change, so no update invalidates a watermark.
+- The three commits do not touch the history checker, and weaken no assertion. One test gained a staging round before its two balancers plan.
+
+## An unrelated failure
+
+The first fix of fault 3 ran a timer on every node, which changed the simulator's random schedule. `claims_that_slow_nodes_lose_leave_no_entry_at_the_others` moves no
+partition, but then left 4 entries at two operators where it permits 3. The task now runs only while a node has such a copy, which restores the schedule.
+That test's bound therefore does not hold under every schedule. The cause was not examined.
+
+## What remains
+
+These were found by reading, and have no test.
+
+- A balancer lists only a direct predecessor as lost. If a linked node is dead, the takeover waits until its attempts have expired, while four operators serve.
+- Links have no age. After a redirected move, a claimant may wait for a node that served long ago, or import entries that a later owner had confirmed.
+- A node that restarts reads only the last 4,096 entries of each feed for its moved copies. Older deletions take effect when it deletes the copy.
+- If two balancers sign at once and the placement without a lost range wins, that loss no longer counts towards the limit of one per window.
+- If an operator's first placement is signed during `rotate activate`, retiring the key can drop it. Its partitions then return as in an administrator's resharding.
