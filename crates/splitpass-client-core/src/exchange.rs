@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use splitpass_protocol::account::WriteKind;
-use splitpass_protocol::cluster::Cluster;
 use splitpass_protocol::encoding::encode;
 use splitpass_protocol::message::{Refusal, Request, Response, WriteHalf};
 use splitpass_protocol::subsets::OperatorSet;
@@ -35,6 +34,8 @@ pub(super) struct Exchange {
     pub has_sent_document: [bool; OPERATOR_COUNT],
     /// Whether it fetches a document that differs only in its placements. See [`Self::is_update_due`].
     pub needs_placements: bool,
+    /// Whether it has asked for them because it stalled.
+    has_requested_placements: bool,
     /// Of each request that [`Self::send`] took.
     ids: Vec<(OperatorIndex, Option<RequestId>)>,
     /// When it took them.
@@ -67,6 +68,7 @@ impl Exchange {
             operation,
             has_sent_document: Default::default(),
             needs_placements: false,
+            has_requested_placements: false,
             ids: Vec::new(),
             send_times: Vec::new(),
             replies: VecDeque::new(),
@@ -115,29 +117,43 @@ impl Exchange {
 
     /// Fetches the `cluster.json` of `operator` if it differs and was not requested recently.
     pub fn request_cluster_update(&mut self, operator: OperatorIndex) {
-        let operation = &self.operation;
-        if operation.has_cluster_update(operator) && self.is_update_due(operator) {
-            let target = (operator, operation.get_owner(operator).id);
-            self.driver.queue_download(operation, target, DownloadKind::Sealed);
+        if self.operation.has_cluster_update(operator) && self.is_update_due(operator) {
+            self.queue_download(operator);
+        }
+    }
+
+    fn queue_download(&mut self, operator: OperatorIndex) {
+        let target = (operator, self.operation.get_owner(operator).id);
+        self.driver.queue_download(&self.operation, target, DownloadKind::Sealed);
+    }
+
+    /// Asks one random operator, once. In a range without a quorum, every login stalls.
+    fn request_placements(&mut self) {
+        self.has_requested_placements = true;
+        let updated = self.operation.list_updated_operators();
+        let [random] = self.operation.client.shared.platform.generate_bytes();
+        if let Some(operator) = updated.iter().nth(usize::from(random) % updated.count().max(1)) {
+            self.queue_download(operator);
         }
     }
 
     /// A previous owner forwards requests, so a client that logs in once needs a placement only if it stalls.
     /// While balancers run, most logins would otherwise download one from three operators.
     fn is_update_due(&self, operator: OperatorIndex) -> bool {
-        let shared = &self.operation.client.shared;
-        let has_same_chains =
-            |digest| Cluster::have_same_chains(&digest, shared.get_cluster().get_digest());
+        let is_overdue = |time: &_| self.operation.client.shared.is_placement_overdue(*time);
         self.needs_placements
-            || !self.operation.get_cluster_digest(operator).is_some_and(has_same_chains)
-            || shared.is_placement_overdue()
+            || !self
+                .operation
+                .get_cluster_digest(operator)
+                .is_some_and(|it| self.operation.client.shared.has_same_chains(&it))
+            || self.send_times.first().is_some_and(is_overdue)
     }
 
     /// Returns when a phase that is still blocked fetches the unknown placements.
     fn compute_placement_time(&self) -> Duration {
         let is_deferred = || !self.operation.list_updated_operators().is_empty();
         let start_time =
-            self.send_times.first().filter(|_| !self.needs_placements && is_deferred());
+            self.send_times.first().filter(|_| !self.has_requested_placements && is_deferred());
         start_time.map_or(Duration::MAX, |time| *time + STALL_DURATION)
     }
 
@@ -165,9 +181,7 @@ impl Exchange {
             } else if self.get_time() < placement_time {
                 break;
             }
-            self.needs_placements = true;
-            let updated = self.operation.list_updated_operators();
-            updated.iter().for_each(|operator| self.request_cluster_update(operator));
+            self.request_placements();
         }
         let (now, [random]) =
             (self.get_time(), self.operation.client.shared.platform.generate_bytes());

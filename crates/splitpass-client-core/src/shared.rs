@@ -123,10 +123,14 @@ impl Shared {
         self.documents.read().is_known(operator, digest)
     }
 
-    /// Returns whether the first call was [`PLACEMENT_DELAY`] ago.
-    pub fn is_placement_overdue(&self) -> bool {
-        let now = self.platform.get_monotonic_time();
-        now >= *self.state.lock().placement_time.get_or_insert(now) + PLACEMENT_DELAY
+    /// Returns whether the document with `digest` differs from the adopted one at most in its placements.
+    pub fn has_same_chains(&self, digest: &Digest) -> bool {
+        Cluster::have_same_chains(digest, self.get_cluster().get_digest())
+    }
+
+    /// Returns whether a phase's `start_time` is [`PLACEMENT_DELAY`] after that of the first call.
+    pub fn is_placement_overdue(&self, start_time: Duration) -> bool {
+        start_time >= *self.state.lock().placement_time.get_or_insert(start_time) + PLACEMENT_DELAY
     }
 
     /// Returns `None` if the last download from `operator` began within [`CLUSTER_UPDATE_INTERVAL`],

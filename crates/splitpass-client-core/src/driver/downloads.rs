@@ -56,6 +56,8 @@ struct Download {
     permit: Option<DownloadPermit>,
     /// Present while it fetches only the missing updates.
     pages: Option<Pages>,
+    /// Whether it is only for placements, and so ends if its pages fail, instead of opening a connection.
+    is_optional: bool,
 }
 
 /// The nodes of one operator that are still to be probed.
@@ -79,7 +81,11 @@ impl Driver {
         let is_same = |it: &Download| (it.target.0, it.kind) == (target.0, kind);
         self.cancel_downloads(|it| is_same(it) && it.id.is_some() && it.permit.is_none());
         let (start_time, permit) = (Duration::ZERO, Some(permit));
-        let download = Download { kind, target, id: None, start_time, permit, pages: None };
+        let is_optional = kind == DownloadKind::Sealed
+            && (operation.get_cluster_digest(target.0))
+                .is_some_and(|it| operation.client.shared.has_same_chains(&it));
+        let download =
+            Download { kind, target, id: None, start_time, permit, pages: None, is_optional };
         // A queued download keeps its position, or the repetitions of stalled ones would precede it.
         match self.downloads.entries.iter_mut().find(|it| is_same(it) && it.id.is_none()) {
             Some(entry) => *entry = download,
@@ -242,8 +248,15 @@ impl Driver {
             };
             if !self.downloads.entries.iter().any(is_running) {
                 let id = self.send_probe(operation, target);
-                let download =
-                    Download { kind, target, id, start_time: now, permit: None, pages: None };
+                let download = Download {
+                    kind,
+                    target,
+                    id,
+                    start_time: now,
+                    permit: None,
+                    pages: None,
+                    is_optional: false,
+                };
                 self.downloads.entries.push(download);
             }
         }
@@ -272,13 +285,20 @@ impl Driver {
     ) {
         let Some(index) = self.find_probe(id) else { return };
         let (operator, _) = self.downloads.entries[index].target;
-        let is_new =
-            |it: Reply| !operation.client.shared.has_document(operator, &it.get_cluster_digest());
-        if decode(reply).is_ok_and(is_new) {
+        let (shared, digest) =
+            (&operation.client.shared, decode(reply).map(|it: Reply| it.get_cluster_digest()));
+        let new_digest = digest.ok().filter(|it| !shared.has_document(operator, it));
+        if new_digest.is_some_and(|it| !shared.has_same_chains(&it)) {
             return self.replace_probe(operation, id);
         }
+        // While balancers run, most replies name unknown placements. One page then ends the search too.
+        self.downloads.entries[index].is_optional = new_digest.is_some();
         self.downloads.searches.retain(|it| it.operator != operator);
-        self.cancel_downloads(|it| (it.kind, it.target.0) == (DownloadKind::Probe, operator));
+        self.cancel_downloads(|it| {
+            (it.kind, it.target.0) == (DownloadKind::Probe, operator)
+                && !(it.is_optional && it.id == Some(id))
+        });
+        self.replace_probe(operation, id);
         // That node's copy may lag, so a later search asks another.
         self.downloads.search_times[operator.to_offset()] =
             operation.get_monotonic_time() + operation.client.config.timeout / 3;

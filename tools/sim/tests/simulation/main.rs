@@ -8,6 +8,7 @@ mod harness;
 mod ingress;
 mod load;
 mod login;
+mod placement_downloads;
 mod recovery;
 mod support;
 mod tickets;

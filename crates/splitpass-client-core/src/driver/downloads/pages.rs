@@ -52,11 +52,17 @@ impl Driver {
 
     /// Asks for the first pages of download `index`, unless the whole document costs no connection more.
     pub(super) fn start_pages(&mut self, operation: &Operation, index: usize) -> bool {
-        let Download { kind, target, .. } = self.downloads.entries[index];
+        let Download { kind, target, is_optional, .. } = self.downloads.entries[index];
+        // Connections to a silent owner say nothing about the node that has answered a probe.
+        let has_datagram_path = is_optional
+            && kind == DownloadKind::Probe
+            && self.scheduler.conditions.has_datagram_path;
         let [has_relay, ..] = list_carriers(operation, false);
         let timeout = operation.client.config.timeout / 3;
         let timeout = match (kind, has_relay) {
-            _ if self.scheduler.deliveries[target.0.to_offset()].needs_connection() => {
+            _ if !has_datagram_path
+                && self.scheduler.deliveries[target.0.to_offset()].needs_connection() =>
+            {
                 return false;
             }
             (DownloadKind::Sealed, false) => timeout,
@@ -204,10 +210,15 @@ impl Driver {
     }
 
     fn abandon_pages(&mut self, operation: &Operation, index: usize) {
-        let Download { target, pages, .. } = &mut self.downloads.entries[index];
+        let Download { target, pages, is_optional, permit, .. } =
+            &mut self.downloads.entries[index];
         if let Some(pages) = pages.take() {
             pages.cancel_requests(&mut self.scheduler.deliveries[target.0.to_offset()]);
-            self.request_whole_document(operation, index);
+            if *is_optional {
+                *permit = None;
+            } else {
+                self.request_whole_document(operation, index);
+            }
         }
     }
 }
