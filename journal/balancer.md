@@ -87,7 +87,7 @@ So one starved node in a range is feasible, and two are at the limit of the othe
 | Where is the pending state? | In the destination's memory and its report. | In the placement: twice the placements, and every node and client would learn of copies that may be abandoned. |
 | What is staged? | Only certified records. The takeover is unchanged, so no invariant depends on the copy. | Attempts: an abandoned copy would leave guesses behind. |
 | Who copies what? | Each sibling gets a chunk of about 14 s, and the next when half is left. | Shares by utilization: the first rehearsal gave five siblings 21, 16, 9, 1 and 1 partitions, and the longest queue set the time. |
-| How fast? | At most `--copy-rate` per source over all destinations, and less if either end is 80% busy. | Five independent downloads would each probe for the source's limit. |
+| How fast? | At most `--copy-rate` per source over all destinations, and less if logins wait at either end. | Five independent downloads would each probe for the source's limit. |
 | Attestations? | None. They move 12 us from five destinations to three scans at the sources, which the range's quorum needs. | |
 | A lagging source | One slice in 5 s. | None at all: two liars would then set the pace. |
 | Which partitions first? | Each operator begins a fifth further on, so two slow nodes soon have few in common. | The busiest. Each has 9,800 hashed accounts, and the peak's busy ones are 1% of a node's load. A count per partition would save about 8 of 520, and fragment the placement. |
@@ -118,6 +118,23 @@ most of such a node's time, so it must give up nine tenths of its 64 partitions.
 **The generators were saturated in every run,** and fell 1 to 60 s behind. So the table shows the nodes' side only, and no run shows that logins gain. In the last, 465 of 216,000 logins failed, 83 of them in a
 pause of 10 s. The control lost 553 in its pause, and 2 before it. The last run's nodes were the busiest. Its clients each download every placement, and use the old owners until then, but that cause was not isolated.
 The second design ran only in a lighter setting.
+
+### At full size
+
+The first runs, at 4e601f05, missed both targets. That build's clients still downloaded placements for every login. Starved nodes kept 585, 683 and 683 partitions, and 90.6% of the logins succeeded.
+A third slow node left one range without a quorum. A dead node's siblings served about 200 of its 718 partitions after eight minutes. None of these changes has run at that size:
+
+| Observation | Change |
+|---|---|
+| Without any fault, utilization was 31 to 99%, with a median of 53%. One destination was above 80% for 140 s and shed nothing, but copied 2,500 accounts/s, its floor. Others had copied 10,000 at 77%. | **My rule of 80% was wrong.** Only queued or dropped packets, or a longer round trip, slow a download. |
+| Destinations queued for over 10 ms in a fifth to a third of the samples, and so did some nodes that copied nothing. | A staged copy's rate recovers in four probes instead of 16. |
+| Few siblings were below 70%, and a copy raised that by 10 to 30 points. | The limit is 80%, and a destination's copy counts as 10 points less. One that already has partitions of the source needs 2 s of health, not 30. |
+| Complete copies expired while their switch waited for sources that did not lag. | A switch does not wait for them. No test covers that. |
+| Clients without a quorum probe the silent owners' siblings. An unknown placement in the reply made them fetch the whole document by HTTPS, and search again. There were 0.7 connections per operation, and each node served 440 to 2,800 documents or pages a second. | One page by datagram ends the search. A stalled round asks one operator, once. In the simulator, the answering nodes then get no connection; three remained while a probe followed its operator's fallback to HTTPS. |
+
+The table's 850,000 missed writes were not found in the records: at five sampled times, the operators' totals were within two partitions of each other.
+
+Not built: staging a dead node's partitions during the five minutes' wait. It would add up to the 120 s for which a copy is kept, but a restart that lasts minutes would then start copies.
 
 ## Limits
 

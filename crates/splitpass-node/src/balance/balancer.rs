@@ -108,7 +108,7 @@ impl Balancer {
         let intended_moves = plan.stagings.iter().map(|it| &it.intended_move);
         let all_moves = Vec::from_iter(plan.moves.iter().chain(intended_moves).cloned());
         let results =
-            join_all(all_moves.iter().map(|it| self.survey_move(administrator, it))).await;
+            join_all(all_moves.iter().map(|it| self.survey_move(administrator, it, &plan))).await;
         for (result, planned) in results.into_iter().zip(&all_moves) {
             let Err(obstacle) = result else { continue };
             plan.moves.retain(|it| it != planned);
@@ -163,6 +163,7 @@ impl Balancer {
         &self,
         administrator: &impl Administrator,
         planned: &Move,
+        plan: &Plan,
     ) -> Result<(), Obstacle> {
         if planned.reason == Reason::Cancellation {
             return Ok(());
@@ -171,7 +172,11 @@ impl Balancer {
         let survey = administrator.survey_move(node, planned.source, &planned.partitions).await;
         let report = self.reports.iter().find(|report| report.node == planned.source);
         let lag_s = report.map_or(0, |report| report.load.lag_s);
-        planned.check_survey(survey.ok_or(Obstacle::Disputed)?, lag_s, &self.policy)
+        let mut survey = survey.ok_or(Obstacle::Disputed)?;
+        // The switch of a complete copy asks little of the sources.
+        survey.has_healthy_sources |=
+            planned.reason != Reason::Dead && plan.moves.contains(planned);
+        planned.check_survey(survey, lag_s, &self.policy)
     }
 
     /// Replaces the balancer's `cluster.json` with the nodes' newest, so that it never publishes a link of

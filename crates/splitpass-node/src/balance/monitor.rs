@@ -13,8 +13,6 @@ const MAX_GAP: Duration = Duration::from_secs(5);
 const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(25);
 const MAX_DROPPED_FRACTION: f32 = 0.01;
 const MAX_UTILIZATION: f32 = 0.9;
-/// Above this average utilization, a node has no time to spare for a download.
-const BUSY_UTILIZATION: f32 = 0.8;
 /// For how long a lag counts as recent.
 const LAG_MEMORY: Duration = Duration::from_secs(600);
 /// Each sample contributes this share to the averages.
@@ -61,6 +59,8 @@ pub(crate) struct LoadMonitor {
     /// The first and the last lagging sample of the current lag.
     lag_times: Option<(Duration, Duration)>,
     last_lag_time: Option<Duration>,
+    /// Whether the last sample has dropped or delayed packets.
+    is_shedding: bool,
     health_start: Duration,
     connection_start: Duration,
     stability_start: Duration,
@@ -103,10 +103,9 @@ impl LoadMonitor {
             |average: f32, value: f32| average + AVERAGE_WEIGHT * (value - average);
         self.utilization = update_average(self.utilization, sample.utilization);
         self.long_utilization += LONG_AVERAGE_WEIGHT * (sample.utilization - self.long_utilization);
-        if dropped_fraction > MAX_DROPPED_FRACTION
-            || sample.queueing_delay > MAX_QUEUEING_DELAY
-            || self.utilization > MAX_UTILIZATION
-        {
+        self.is_shedding =
+            dropped_fraction > MAX_DROPPED_FRACTION || sample.queueing_delay > MAX_QUEUEING_DELAY;
+        if self.is_shedding || self.utilization > MAX_UTILIZATION {
             self.lag_times = Some((self.lag_times.map_or(now, |(first, _)| first), now));
             (self.last_lag_time, self.health_start) = (Some(now), now);
         }
@@ -121,10 +120,10 @@ impl LoadMonitor {
         };
     }
 
-    /// Returns whether the last sample lags, or the workers have little idle time.
+    /// Returns whether logins have suffered in the last sample. The utilization does not show that: on busy
+    /// hosts it is often above 80% without a queue.
     pub(crate) fn is_busy(&self, now: Duration) -> bool {
-        self.sample_time.is_some_and(|time| now <= time + MAX_GAP)
-            && (self.last_lag_time == self.sample_time || self.utilization > BUSY_UTILIZATION)
+        self.sample_time.is_some_and(|time| now <= time + MAX_GAP) && self.is_shedding
     }
 
     pub(crate) fn has_lagged_recently(&self, now: Duration) -> bool {
@@ -174,6 +173,23 @@ mod tests {
     fn shedding_during_a_takeover_ends_the_health_but_is_no_lag() {
         let history = record_samples(990..1100, |_| true);
         assert_eq!((history.lag_s, history.health_s), (0, 0));
+    }
+
+    #[test]
+    fn a_high_utilization_alone_slows_no_download() {
+        for (dropped_count, expected) in [(0, false), (100, true)] {
+            let mut monitor = LoadMonitor::default();
+            let sample = LoadSample {
+                served_count: 900,
+                dropped_count,
+                utilization: 0.95,
+                ..LoadSample::default()
+            };
+            let activity =
+                Activity { served_partition_count: 1, is_connected: true, is_taking_over: false };
+            (0..20).for_each(|it| monitor.add_sample(sample, activity, Duration::from_secs(it)));
+            assert_eq!(monitor.is_busy(Duration::from_secs(20)), expected);
+        }
     }
 
     #[test]

@@ -113,7 +113,7 @@ pub enum Obstacle {
 
 impl Default for Policy {
     fn default() -> Self {
-        Self { lag_s: 30, silence_s: 300, health_s: 600, max_utilization: 0.7, copy_rate: 14_000 }
+        Self { lag_s: 30, silence_s: 300, health_s: 600, max_utilization: 0.8, copy_rate: 14_000 }
     }
 }
 

@@ -17,6 +17,8 @@ const MIN_STABILITY_S: u32 = 5;
 const SWITCH_INTERVAL_S: u32 = 4;
 /// A destination that has begun to copy needs only this long a health to continue.
 const MIN_COPYING_HEALTH_S: u32 = 2;
+/// What a copy in progress adds to its destination's utilization, at least.
+const COPY_UTILIZATION: f32 = 0.1;
 /// A slow node keeps this fraction of the logins that it serves.
 const RETAINED_LOAD: f32 = 0.7;
 /// Every destination gains the source's peers, and adds ranges to the placement.
@@ -321,14 +323,14 @@ impl<'a> Planner<'a> {
             };
             // It would otherwise idle after each switch.
             let may_continue = !is_dead
-                && self.count_staged(report.node, Some(source)).0 > 0
+                && self.is_destination(report.node, source)
                 && !self.is_on_probation(report)
                 && is_coping(report);
             (may_continue || self.can_receive(report, min_health_s))
                 && (!is_dead || report.load.connection_s >= self.policy.silence_s)
                 && self.has_room(report, 1, self.policy.max_utilization)
         });
-        let is_new = |it: &NodeReport| self.count_staged(it.node, Some(source)).0 == 0;
+        let is_new = |it: &NodeReport| !self.is_destination(it.node, source);
         let predict = |it: &NodeReport| self.predict_utilization(it, 1);
         candidates
             .sort_by(|a, b| is_new(a).cmp(&is_new(b)).then(predict(a).total_cmp(&predict(b))));
@@ -413,6 +415,15 @@ impl<'a> Planner<'a> {
                 .is_some_and(|it| it.iter().eq(&self.served[&report.node]))
     }
 
+    /// Returns whether `node` stages partitions of `source`, or already has some.
+    fn is_destination(&self, node: NodeId, source: NodeId) -> bool {
+        let is_displaced =
+            |it: &Partition| self.entry.get_base_shard_map().get_owner(*it) == source;
+        self.count_staged(node, Some(source)).0 > 0
+            || node != source
+                && self.assigned.get(&node).is_some_and(|it| it.iter().any(is_displaced))
+    }
+
     /// Returns whether the node has been slow, or has no partition by which to measure it.
     fn is_on_probation(&self, report: &NodeReport) -> bool {
         self.relieved_nodes.contains(&report.node) || self.served[&report.node].is_empty()
@@ -471,9 +482,11 @@ impl<'a> Planner<'a> {
     }
 
     fn estimate_partition_utilization(&self, report: &NodeReport) -> f32 {
+        let is_copying = report.staged_ranges.iter().any(|(_, is_copied)| !is_copied);
+        let copy_utilization = if is_copying { COPY_UTILIZATION } else { 0.0 };
         let utilization = match self.served[&report.node].len() {
             0 => self.partition_utilization,
-            count => report.load.utilization / count as f32,
+            count => (report.load.utilization - copy_utilization) / count as f32,
         };
         utilization.max(MIN_PARTITION_UTILIZATION)
     }

@@ -69,7 +69,8 @@ impl Fixture {
     fn plan_moves(&mut self, dead_nodes: &[u16]) -> Plan {
         let dead_nodes: BTreeSet<_> = dead_nodes.iter().copied().map(NodeId).collect();
         self.reports.retain(|report| !dead_nodes.contains(&report.node));
-        plan_moves(&self.cluster, OPERATOR, &self.reports, &dead_nodes, &Policy::default())
+        let policy = Policy { max_utilization: 0.7, ..Policy::default() };
+        plan_moves(&self.cluster, OPERATOR, &self.reports, &dead_nodes, &policy)
     }
 
     /// The nodes get the placement, and have yet to act on it.
@@ -142,6 +143,23 @@ fn all_siblings_copy_at_once_and_each_gets_more_when_it_has_nearly_finished() {
     report.staged_ranges[..2].iter_mut().for_each(|range| range.1 = true);
     (report.load.health_s, report.load.stability_s, report.is_ready) = (2, 0, false);
     assert_eq!(fixture.stage_partitions(false), [(3, 4)]);
+}
+
+#[test]
+fn a_destination_neither_rests_after_its_queue_has_drained_nor_counts_its_copy_as_load() {
+    let mut fixture = Fixture::new(2);
+    fixture.get_report(1).load = SLOW_LOAD;
+    fixture.stage_partitions(true);
+    let plan = fixture.plan_moves(&[]);
+    fixture.publish_plan(&plan);
+    fixture.complete_moves();
+    fixture.get_report(1).load = SLOW_LOAD;
+    fixture.get_report(2).load.health_s = 2;
+    assert_eq!(fixture.stage_partitions(false), [(2, 4)]);
+    let report = fixture.get_report(2);
+    report.staged_ranges.truncate(1);
+    report.load.utilization = 0.75;
+    assert_eq!(fixture.stage_partitions(false), [(2, 4)]);
 }
 
 #[test]

@@ -32,7 +32,7 @@ const INITIAL_RATE: u32 = 2500;
 pub(super) const MAX_RATE: u32 = 16_000;
 /// A rate rises by this, or by its limit divided by [`RATE_INCREMENT_DIVISOR`] if that is less.
 const MAX_RATE_INCREMENT: u32 = 500;
-const RATE_INCREMENT_DIVISOR: u32 = 16;
+const RATE_INCREMENT_DIVISOR: u32 = 4;
 /// A source that has been busy in this many successive probes is overloaded.
 const MIN_BUSY_PROBE_COUNT: u32 = 5;
 /// The time between its slices while two others are not. Those may be liars, so it gets some.
