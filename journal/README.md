@@ -58,6 +58,7 @@ another's file:
 
 ## Decisions since 0.4.1
 
+- [The account key in the packages, the example and an upgrade](account-key-interfaces.md)
 - [The account key, and a change in one login](account-key.md)
 - [Keeping a flood's attempts](attempt-runs.md)
 - [The balancer](balancer.md)
@@ -83,6 +84,7 @@ another's file:
 - [The login service on separate machines](login-on-separate-machines.md)
 - [The login service in an overload](login-overload.md)
 - [The login page's round trips and download](login-page-latency.md)
+- [A review of factors, grants and administration](login-review.md)
 - [The login service seals its OpenID Connect state](login-sealed-state.md)
 - [Second factors](login-second-factors.md)
 - [A login is one insert](login-sessions.md)
