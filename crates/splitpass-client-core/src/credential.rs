@@ -70,6 +70,9 @@ impl Dealing {
     }
 
     /// Two results with different `inherited_key`s share a pad, so send at most one of them.
+    ///
+    /// **Invariant.** Each call seals the shares anew. Operators authorize a reset without the account
+    /// key's wraps, and could otherwise rebuild it from the one with them.
     pub fn build_credential(
         &mut self,
         username: &Username,

@@ -351,6 +351,7 @@ impl Start {
             && node.records.write_times.is_written_after(
                 *account,
                 record.version,
+                self.attempt,
                 request.timestamp,
             );
         let mut log = AttemptLog::load(node, account)?;

@@ -226,7 +226,8 @@ fn store_records(
             let stored = (held_version, undecided.as_ref());
             upcalls::check_vote(node, vote, guard.get_epochs(), stored, &mut changes.batch);
         }
-        if undecided.is_some_and(|state| state.get_instance() < record.get_next_instance()) {
+        if undecided.as_ref().is_some_and(|state| state.get_instance() < record.get_next_instance())
+        {
             changes.batch.delete(Table::Instances, &account.0);
         }
         if source == Source::Live {
@@ -238,7 +239,8 @@ fn store_records(
         }
         if held.is_some() {
             upcalls::advance_approval_copies(node, record, &mut changes.batch);
-            node.records.write_times.insert(record, node.environment.get_monotonic_time());
+            let now = node.environment.get_monotonic_time();
+            node.records.write_times.insert(record, undecided.as_ref(), now);
         }
         // A takeover copies records whose writes the previous owner logged.
         if is_complete || source == Source::Live {

@@ -51,10 +51,9 @@ impl KeyOwner {
     fn check_status(&mut self, version: u64, status: AccountKeyStatus) {
         use AccountKeyStatus::{Available, Destroyed};
         let pinned = self.pinned.as_ref();
-        // The threat model allows such a login only beside a stale operator.
-        if pinned.is_some_and(|(pinned_version, _)| version < *pinned_version) {
-            return;
-        }
+        // No malicious operator of these scenarios answers from an old version.
+        let min_version = pinned.map_or(0, |it| it.0).max(self.acknowledged_version);
+        assert!(version >= min_version, "a login returned version {version} after {min_version}");
         let before = pinned.map(|(_, status)| status);
         let is_result_of = |write| match (write, before, &status) {
             (Write::Register, None, Available { previous: None, .. })

@@ -1,5 +1,6 @@
 //! The account key: who gets it, and which writes keep it.
 
+mod faults;
 mod operators;
 
 use futures::future::{join, select};
@@ -23,7 +24,7 @@ fn get_registrar() -> SigningKey {
 }
 
 impl Fixture {
-    fn with_registrar(seed: u64) -> Self {
+    pub(super) fn with_registrar(seed: u64) -> Self {
         let mut config = SimulationConfig::default();
         config.settings.put_registrar(get_registrar().get_public_key(), &Action::ALL);
         Self::with_config(seed, config)
@@ -37,7 +38,7 @@ impl Fixture {
         (fixture, key, code)
     }
 
-    fn issue_ticket(&self, action: Action) -> Ticket {
+    pub(super) fn issue_ticket(&self, action: Action) -> Ticket {
         let (cluster, username) = (self.get_cluster(), Username::parse(USERNAME).unwrap());
         let (time, lifetime) =
             (self.get_clock(get_name(1)).get_wall_time(), Ticket::DEFAULT_LIFETIME);

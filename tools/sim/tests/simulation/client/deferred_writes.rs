@@ -4,10 +4,12 @@ use itertools::Itertools as _;
 use splitpass_crypto::{Digest, SymmetricKey};
 use splitpass_protocol::account::{WriteIntent, WriteKind};
 use splitpass_protocol::account_key::KeyAccess;
+use splitpass_protocol::context::build_ticket_proof_input;
 use splitpass_protocol::message::{
     FinishRequest, KeyPayload, MAX_AUTHORIZATION_LIFETIME, Purpose, Refusal, ValueRequest,
     ValueTerms,
 };
+use splitpass_protocol::ticket::{Action, TicketError};
 use splitpass_protocol::{HandshakeId, Timestamp};
 use splitpass_sim::guesser::{Guess, Guesser, Verdict};
 
@@ -33,9 +35,13 @@ impl Fixture {
         guess
     }
 
-    /// Completes both rounds of a deferred change at operator 1.
     fn defer_change(&self) -> (HandshakeId, SymmetricKey) {
-        let guess = self.prove_password(Purpose::Write(WriteIntent::defer(WriteKind::Change)));
+        self.defer_write(WriteKind::Change)
+    }
+
+    /// Completes both rounds of a deferred write at operator 1.
+    fn defer_write(&self, kind: WriteKind) -> (HandshakeId, SymmetricKey) {
+        let guess = self.prove_password(Purpose::Write(WriteIntent::defer(kind)));
         let (finish, session_key) = guess.build_finish(get_name(1).operator).unwrap();
         let (handshake, account_key) = (finish.handshake, Some(KeyAccess::Read));
         let response = self.send(1, &Request::Finish(FinishRequest { account_key, ..finish }));
@@ -200,4 +206,90 @@ fn value_is_refused_while_a_reset_is_pending() {
         fixture.send_value(fixture.build_value_request(&session, 1)),
         Err(Refusal::ResetPending)
     );
+}
+
+#[test]
+fn deferred_finish_frees_only_its_own_entry_and_only_for_a_valid_proof() {
+    let fixture = Fixture::new(6);
+    fixture.log_in("wrong").0.unwrap_err();
+    let guess = fixture.prove_password(Purpose::Write(WriteIntent::defer(WriteKind::Change)));
+    let (finish, session_key) = guess.build_finish(get_name(1).operator).unwrap();
+    let session = (finish.handshake, session_key);
+    let mut finish = FinishRequest { account_key: Some(KeyAccess::Read), ..finish };
+    finish.ke3.0[0] ^= 1;
+    assert_eq!(fixture.send(1, &Request::Finish(finish.clone())), Err(Refusal::InvalidProof));
+    let request = fixture.build_value_request(&session, 1);
+    assert_eq!(fixture.send_value(request.clone()), Err(Refusal::UnknownHandshake));
+    assert_eq!(fixture.count_attempts(1), 2);
+
+    finish.ke3.0[0] ^= 1;
+    let finish = Request::Finish(finish);
+    fixture.send(1, &finish).unwrap();
+    fixture.send_value(request.clone()).unwrap();
+    assert_eq!(fixture.count_attempts(1), 1);
+    // A replayed finish would otherwise let the handshake name a second value.
+    assert_eq!(fixture.send(1, &finish), Err(Refusal::UnknownHandshake));
+    assert_eq!(fixture.send_value(request), Err(Refusal::UnknownHandshake));
+}
+
+/// Neither the start's intent nor its timestamp shows that the write has overtaken it.
+#[test]
+fn late_start_of_a_committed_change_costs_no_attempt_although_the_client_clock_is_ahead() {
+    let fixture = Fixture::new(10);
+    let (driver, config) =
+        (fixture.create_client_driver(), Simulation::build_client_config(&OperatorIndex::ALL));
+    driver.clock.set_wall_offset(2000);
+    let fixture = Fixture { client: Client::new(fixture.get_cluster(), driver, config), ..fixture };
+    fixture.delay_requests(|operator, request| {
+        delay_if(operator == 5 && matches!(request, Request::Start(_)), SECOND / 4)
+    });
+    fixture.run_change();
+    fixture.advance_time(TIMEOUT);
+    assert_eq!(fixture.count_attempts(5), 0);
+}
+
+#[test]
+fn change_whose_value_outlasts_the_deferral_logs_in_again_and_leaves_no_entry() {
+    let fixture = Fixture::new(7);
+    fixture.delay_requests(|_, request| delay_if(is_value(request), MAX_AUTHORIZATION_LIFETIME));
+    fixture.run_change();
+    fixture.advance_time(TIMEOUT);
+    assert_eq!([1, 2, 3, 4, 5].map(|operator| fixture.count_attempts(operator)), [0; 5]);
+}
+
+#[test]
+fn value_is_refused_after_a_takeover_at_another_operator() {
+    let fixture = Fixture::new(8);
+    let session = fixture.defer_change();
+    fixture.wipe(get_name(5));
+    fixture.start(get_name(5));
+    fixture.block_on(fixture.wait_until_ready());
+    let result = fixture.send_value(fixture.build_value_request(&session, 1));
+    assert!(matches!(result, Err(Refusal::StaleEpochs(_))), "{result:?}");
+}
+
+#[test]
+fn value_needs_a_ticket_that_is_valid_at_its_arrival() {
+    let (fixture, kind) = (Fixture::with_registrar(9), WriteKind::ReplaceRecoveryCode);
+    let ticket = fixture.issue_ticket(Action::RecoveryCode);
+    let send_with_ticket = |session: &(_, SymmetricKey)| {
+        let ValueRequest { account, handshake, mut terms, .. } =
+            fixture.build_value_request(session, 1);
+        let (cluster, intent) =
+            (fixture.get_cluster(), WriteIntent { kind, value_digest: terms.value_digest });
+        let input = build_ticket_proof_input(cluster.get_id(), &account, &intent, terms.expiry);
+        terms.ticket = Some(Box::new(ticket.build_proof(&input)));
+        let mac = terms.compute_mac(&session.1);
+        fixture.send_value(ValueRequest { account, handshake, terms, mac })
+    };
+    let request = fixture.build_value_request(&fixture.defer_write(kind), 1);
+    assert_eq!(fixture.send_value(request), Err(TicketError::Missing.into()));
+    send_with_ticket(&fixture.defer_write(kind)).unwrap();
+
+    let session = fixture.defer_write(kind);
+    let reset_ticket = fixture.issue_ticket(Action::Reset);
+    // The call returns only after the deferral's lifetime.
+    let revocation = Box::pin(fixture.client.revoke_tickets(USERNAME, &reset_ticket));
+    drop(fixture.block_on(futures::future::select(revocation, Box::pin(fixture.sleep(SECOND)))));
+    assert_eq!(send_with_ticket(&session), Err(TicketError::Superseded.into()));
 }

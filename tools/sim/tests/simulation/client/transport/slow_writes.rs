@@ -25,9 +25,10 @@ fn change_and_deletion_commit_in_a_further_try_at_a_round_trip_of_2400_ms() {
     [Udp::Open, Udp::Absent].into_iter().for_each(|udp| change_and_delete(2400, udp, 4 * TIMEOUT));
 }
 
-/// The operators answer each start late, so the client overestimates the round trip.
+/// The operators answer each start late, so the client overestimates the round trip. A change learns
+/// the true one from its finish before it names an expiry, and a deletion does not.
 #[test]
-fn slow_first_round_gives_a_change_no_expiry_that_operators_refuse() {
+fn slow_first_round_gives_a_write_no_expiry_that_operators_refuse() {
     let fixture = Fixture::new(2);
     fixture.intercept(
         |_, request| {
@@ -38,6 +39,7 @@ fn slow_first_round_gives_a_change_no_expiry_that_operators_refuse() {
     let change =
         fixture.client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
     fixture.block_on(change).unwrap();
+    fixture.block_on(fixture.client.delete(USERNAME, NEW_PASSWORD, Default::default())).unwrap();
 }
 
 #[test]
