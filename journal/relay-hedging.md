@@ -8,7 +8,7 @@ after 200 ms it opened five connections to the nodes. A first round on a new con
 ## Decision
 
 With `{range}` in the URL and no datagrams, a round that is silent for 500 ms goes to a second relay too, under a digit 6 to 10 further on. The first to respond serves the rest of the operation. An operation hedges once, and
-connects to nodes only after 1 s. A write is never hedged, because its replies wait for a lease.
+connects to nodes only after 1 s. A write that exceeds a datagram is not hedged, because its replies wait for a lease.
 
 | Option, only reasoned about | Why not |
 |---|---|

@@ -7,8 +7,9 @@ use std::task::{Context, Poll, ready};
 
 use futures::FutureExt as _;
 use futures::channel::oneshot;
+use splitpass_protocol::THRESHOLD;
 use splitpass_protocol::transport::{
-    RELAY_PATH, RELAY_RANGE_COUNT, RELAY_RANGE_PLACEHOLDER, RelayResponse,
+    RELAY_PATH, RELAY_RANGE_COUNT, RELAY_RANGE_PLACEHOLDER, RelayResponse, ReplyBody,
 };
 
 use crate::delivery::timers::{CONNECTION_REUSE_TIMEOUT, HEDGE_DELAY};
@@ -23,7 +24,7 @@ pub(super) enum ResponseTime {
     /// It awaits no operator's part in the operation, so the next request waits for its connection.
     Immediate,
     /// After a round trip to the operators, so the relay of another range gets a copy after [`HEDGE_DELAY`].
-    /// The first to respond serves the rest of the operation.
+    /// The one whose response is used serves the rest of the operation.
     Round,
     Unknown,
 }
@@ -53,6 +54,8 @@ pub(super) fn post_to_relay(
     let offset = RELAY_RANGE_COUNT / 2 - 2 + (operation.client.shared.get_relay_seed() % 5) as u8;
     let hedge_url = hedge_timer.as_ref().map(|_| build_relay_url(operation, offset));
     let (channels, connections) = (Arc::clone(&operation.channels), Arc::clone(connections));
+    let mut platform = Some(Arc::clone(&operation.client.shared.platform));
+    let hint_delay = operation.client.config.timeout / 5;
     let (mut hedge, mut result) = (None::<Response>, None);
     Box::pin(poll_fn(move |context| {
         // The caller drops this future with its result, which cancels the next request's `wait`.
@@ -79,9 +82,17 @@ pub(super) fn post_to_relay(
             result = Some(response);
         }
         // A balancer's error page must not end the first request.
-        if let Some(Ok(bytes)) = poll_response(&mut hedge, context)
-            && RelayResponse::decode(&bytes).is_ok()
+        while let Some(Ok(bytes)) = poll_response(&mut hedge, context)
+            && let Ok(RelayResponse(packets)) = RelayResponse::decode(&bytes)
         {
+            // Neither must hints at once. They count later, because the first relay may be dead.
+            let replies = packets.iter().filter(|it| matches!(it.body, ReplyBody::Sealed(_)));
+            if replies.count() < THRESHOLD
+                && let Some(platform) = platform.take()
+            {
+                hedge = Some(Box::pin(platform.sleep(hint_delay).map(|()| Ok(bytes))));
+                continue;
+            }
             channels.lock().range_offset = Some(offset);
             return Poll::Ready(Ok(bytes));
         }

@@ -6,6 +6,8 @@ use splitpass_protocol::transport::RELAY_PATH;
 
 use super::*;
 
+const RELAY_URL: &str = "https://range-{range}.invalid";
+
 /// A load balancer. The relay of the first request's range serves that request and the next ones by
 /// `first_urls`, whose last repeats. `other_url` serves all other ranges.
 #[derive(Clone)]
@@ -62,7 +64,7 @@ fn create_client(
     };
     let (ranges, inner) =
         (Arc::clone(&hooks.ranges), fixture.create_client_driver_with(Udp::Absent));
-    let relay = Some("https://range-{range}.invalid".to_owned());
+    let relay = Some(RELAY_URL.to_owned());
     let config = ClientConfig { relay, ..Default::default() };
     (Client::new(fixture.get_cluster(), Arc::new(HookedPlatform { inner, hooks }), config), ranges)
 }
@@ -104,4 +106,47 @@ fn write_that_waits_for_its_lease_is_not_hedged() {
     let change = client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
     fixture.block_on(change).unwrap();
     assert!(ranges.lock().iter().all_equal());
+}
+
+/// Such a relay responds sooner than one that works, if it has lost its links or limits the client.
+#[test]
+fn second_relay_without_replies_does_not_replace_a_slow_one() {
+    for hint in [Hint::Unreachable, Hint::Overloaded, Hint::RateLimited] {
+        let fixture = Fixture::new(0);
+        let (client, _) =
+            create_client(&fixture, &[RelayBehavior::Slow], RelayBehavior::FalseHint(hint));
+        let (relay, transport) = (Some(RELAY_URL.to_owned()), Some(Carrier::Relay));
+        let client = client.with_config(ClientConfig { relay, transport, ..Default::default() });
+        let duration = fixture.measure_login(&client);
+        assert!(duration < 1400 * MILLISECOND + 3 * ROUND_TRIP, "{hint:?}: {duration:?}");
+    }
+}
+
+#[test]
+fn second_relay_replaces_a_silent_one_although_the_nodes_shed_its_first_request() {
+    let fixture = Fixture::new(0);
+    let (client, _) = create_client(&fixture, &[RelayBehavior::Paused], RelayBehavior::Honest);
+    let (scheduler, end_time) =
+        (Arc::clone(&fixture.scheduler), fixture.scheduler.get_elapsed_time() + SECOND);
+    fixture.intercept_packets(move |network, transmission| {
+        let (id, body) = (transmission.packet.get_id(), ReplyBody::Hint(Hint::Overloaded));
+        match transmission.carrier != Carrier::Relay || scheduler.get_elapsed_time() < end_time {
+            true => ready(Ok(Some(ReplyPacket { id, body }))).boxed(),
+            false => network.transmit_packet(transmission),
+        }
+    });
+    let duration = fixture.measure_login(&client);
+    assert!(duration < 5 * SECOND, "{duration:?}");
+}
+
+#[test]
+fn wrong_password_that_two_relays_deliver_leaves_one_entry() {
+    let fixture = Fixture::new(0);
+    let (client, ranges) = create_client(&fixture, &[RelayBehavior::Honest], RelayBehavior::Honest);
+    fixture.delay_requests(|_, _| 700 * MILLISECOND);
+    let result = fixture.log_in_with(&client, "wrong", None).0;
+    assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);
+    assert!(!ranges.lock().iter().all_equal());
+    fixture.advance_time(TIMEOUT);
+    assert_eq!(fixture.list_attempt_counts(), [1; 5]);
 }
