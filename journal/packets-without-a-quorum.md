@@ -41,3 +41,17 @@ The first three were measured only together.
 A machine whose network drops packets loses its hints too, and a silent node gets a connection: about eleven packets in the model, and more with repeated SYNs. That sustains the collapse at 45 us.
 The client cannot skip it, because a silent node may be an honest one whose UDP is blocked, and the two that replied may be liars. The backlog also retries for 8 s after the relief, since each login must
 try every operator within the 6 s that the availability promise allows.
+
+## Three slow nodes, while balancers move partitions
+
+A language model split one run's counters, for the seconds 100 to 220 at 30,000 logins/s. The table of a run adds three interfaces, so its 115,000 packets a second count tunnelled ones again. These are the cluster's interface alone:
+
+| Thousands a second | A healthy range's node | The starved nodes 7 and 13 |
+|---|---|---|
+| Packets | 28 | 65, 66 |
+| Datagrams, with those that overflowed the socket | 24 | 34, 33 |
+| The rest, which is TCP | 5 | 31, 33 |
+| Accepted connections; established ones | 0.004; 0.002 | 0.66, 0.31; none |
+
+So three quarters of the increase is TCP, although no client's TLS handshake completed. In the first 10 s the two accepted 1,400 connections a second, and TCP had 10,000 packets. Later they accepted fewer, which suggests repeated SYNs
+at a full accept queue. The counters do not separate those from peers' traffic or from downloads of `cluster.json`. That needs `ListenDrops`, or a capture.
