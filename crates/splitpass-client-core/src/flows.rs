@@ -7,10 +7,7 @@ use crate::device::Device;
 use crate::exchange::Exchange;
 use crate::key_transfer::KeyAction;
 use crate::operation::Operation;
-#[cfg(target_arch = "wasm32")]
 use crate::quorum::collect_votes;
-#[cfg(not(target_arch = "wasm32"))]
-use crate::quorum_cache::collect_votes;
 use crate::session_login::create_session;
 use crate::write::Authority;
 use crate::{
@@ -240,19 +237,59 @@ impl Client {
     /// Asks three operators whether the token's password is still current.
     ///
     /// After an acknowledged change, reset or deletion the answer is never `true`.
-    pub async fn check_session(
+    pub fn check_session(
         &self,
         token: &Certified<SessionClaims>,
+    ) -> impl Future<Output = Result<bool, ClientError>> {
+        self.ask_about_session(token, true)
+    }
+
+    /// As [`Self::check_session`], for a verified login that waits for the answer.
+    ///
+    /// Session checks yield to logins in an overload. So a late one is repeated on new channels and outside
+    /// the client's window, which gives it the rank of a login.
+    #[doc(hidden)]
+    #[cfg(not(target_arch = "wasm32"))]
+    pub async fn check_login(&self, token: &Certified<SessionClaims>) -> Result<bool, ClientError> {
+        let hedge = async {
+            self.get_platform().sleep(crate::delivery::timers::HEDGE_DELAY).await;
+            Box::pin(self.ask_about_session(token, false)).await
+        };
+        let (check, hedge) = (std::pin::pin!(self.check_session(token)), std::pin::pin!(hedge));
+        futures::future::select(check, hedge).await.factor_first().0
+    }
+
+    /// Uses new channels at once, because every browser would download the code of the hedge.
+    #[doc(hidden)]
+    #[cfg(target_arch = "wasm32")]
+    pub fn check_login(
+        &self,
+        token: &Certified<SessionClaims>,
+    ) -> impl Future<Output = Result<bool, ClientError>> {
+        self.ask_about_session(token, false)
+    }
+
+    async fn ask_about_session(
+        &self,
+        token: &Certified<SessionClaims>,
+        is_pooled: bool,
     ) -> Result<bool, ClientError> {
         let operation = Operation::new(self, token.statement.account);
-        operation.borrow_channels();
+        if is_pooled {
+            operation.borrow_channels();
+        }
         let mut exchange = Exchange::new(operation);
         let request = Request::CheckSession(token.clone());
-        let result = collect_votes(&mut exchange, &request, |response| match response {
+        let read_vote = |response: &Response| match response {
             Response::CheckSession { is_current, epochs } => Some((*is_current, *epochs)),
             _ => None,
-        });
-        let result = result.await.ok_or_else(|| {
+        };
+        let result = match is_pooled {
+            #[cfg(not(target_arch = "wasm32"))]
+            true => crate::quorum_cache::collect_votes(&mut exchange, &request, read_vote).await,
+            _ => collect_votes(&mut exchange, &request, read_vote).await,
+        };
+        let result = result.ok_or_else(|| {
             match exchange.list_refused(Refusal::InvalidProof).count() >= THRESHOLD {
                 true => ClientError::InvalidCredentials,
                 false => exchange.build_unavailable_error(),

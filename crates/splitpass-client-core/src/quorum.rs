@@ -107,12 +107,24 @@ pub(super) async fn collect_votes<V: Copy + PartialEq>(
 
 /// As [`collect_votes`], and also gives up once `final_refusals` leave no three operators. It adds to
 /// `votes`.
-pub(super) async fn collect_votes_until<V: Copy + PartialEq>(
+pub(super) fn collect_votes_until<V: Copy + PartialEq>(
     exchange: &mut Exchange,
     request: &Request,
     read_vote: impl Fn(&Response) -> Option<(V, Epochs)>,
     final_refusals: &[Refusal],
     votes: &mut Votes<V>,
+) -> impl Future<Output = Option<V>> {
+    collect_votes_with(exchange, request, read_vote, final_refusals, votes, |_| {})
+}
+
+/// As [`collect_votes_until`], and calls `handle_stall` after each round without an agreement.
+pub(super) async fn collect_votes_with<V: Copy + PartialEq>(
+    exchange: &mut Exchange,
+    request: &Request,
+    read_vote: impl Fn(&Response) -> Option<(V, Epochs)>,
+    final_refusals: &[Refusal],
+    votes: &mut Votes<V>,
+    handle_stall: impl Fn(&Exchange),
 ) -> Option<V> {
     let mut event = Event::Retry;
     loop {
@@ -130,6 +142,7 @@ pub(super) async fn collect_votes_until<V: Copy + PartialEq>(
             }
             Event::Reply(_) => {}
             Event::Stall => {
+                handle_stall(exchange);
                 let refusing = exchange.list_failed(|failure| {
                     failure.is_permanent() || matches!(failure, Failure::Refused(it) if *it == Refusal::InvalidProof || final_refusals.contains(it))
                 });

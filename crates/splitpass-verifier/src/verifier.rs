@@ -213,10 +213,7 @@ impl Verifier {
         if check_time.is_some_and(|time| time.get_max_age(now) < options.max_age) {
             return Ok(true);
         }
-        let is_current = match client.check_session(&certified).await {
-            Err(ClientError::InvalidCredentials) => false,
-            result => result.map_err(VerifyError::Unavailable)?,
-        };
+        let is_current = interpret_check(client.check_session(&certified).await)?;
         let mut current_tokens = current_tokens.lock();
         current_tokens.remove(&key);
         if is_current && !options.max_age.is_zero() {
@@ -283,7 +280,7 @@ impl Verifier {
             return Ok(is_first_use);
         }
         // A slow store has outlasted the lease.
-        let result = self.is_current(&request.token, &CheckOptions::default()).await;
+        let result = self.is_login_current(request).await;
         if result.is_err() {
             store.add(challenge_key, &challenge.encode(), CHALLENGE_LIFETIME).await?;
         }
@@ -341,10 +338,15 @@ impl Verifier {
         };
         // The lease may have ended during an update of `cluster.json`.
         let is_leased = !get_remaining_lease().is_zero();
-        if !is_leased && !self.is_current(&request.token, &CheckOptions::default()).await? {
+        if !is_leased && !self.is_login_current(request).await? {
             return Err(VerifyError::Revoked);
         }
         Ok((session, is_leased))
+    }
+
+    /// Asks three operators about a login whose signatures and proof are valid.
+    async fn is_login_current(&self, request: &LoginRequest) -> Result<bool, VerifyError> {
+        interpret_check(self.0.client.check_login(&request.token.decode()?).await)
     }
 
     /// Runs the [`OfflineVerifier`] with the client's `cluster.json`.
@@ -375,6 +377,14 @@ impl LoginRequest {
         } else {
             Ok(())
         }
+    }
+}
+
+/// A token that three operators refuse is not current.
+fn interpret_check(result: Result<bool, ClientError>) -> Result<bool, VerifyError> {
+    match result {
+        Err(ClientError::InvalidCredentials) => Ok(false),
+        result => result.map_err(VerifyError::Unavailable),
     }
 }
 

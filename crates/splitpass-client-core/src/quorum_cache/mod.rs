@@ -16,9 +16,11 @@ use splitpass_protocol::{Epochs, NodeId, OPERATOR_COUNT, OperatorIndex, THRESHOL
 
 use self::window::{Slot, Window};
 use crate::channels::Channels;
+use crate::delivery::Delivery;
 use crate::delivery::timers::{REQUEST_TIMEOUT, add_sample, get_probe_timeout};
 use crate::exchange::{Event, Exchange};
-use crate::quorum::{Votes, collect_votes_until, find_agreement};
+use crate::operation::Failure;
+use crate::quorum::{Votes, collect_votes_with, find_agreement};
 
 /// After this long, one check asks all operators again.
 const QUORUM_LIFETIME: Duration = Duration::from_secs(1);
@@ -55,10 +57,22 @@ pub(crate) async fn collect_votes(
     // Among concurrent checks the other operators repair a loss, and copies would add to an overload.
     exchange.driver.scheduler.conditions.sends_datagrams_once = !slot.is_only_slot();
     let timeout = exchange.operation.get_platform().sleep(REQUEST_TIMEOUT);
-    match select(pin!(ask_operators(exchange, owners, request, read_vote)), timeout).await {
-        Either::Left((result, _)) => result.inspect(|_| slot.record_success()),
+    let slot = Mutex::new(Some(slot));
+    let take_slot = || slot.lock().take();
+    // Three prompt replies show no overload. Forged tokens could otherwise close the window for all others.
+    let handle_stall = |exchange: &Exchange| {
+        let replied = exchange.driver.scheduler.list_operators(Delivery::is_settled);
+        if (replied - exchange.list_failed(Failure::is_overload)).count() >= THRESHOLD {
+            drop(take_slot());
+        }
+    };
+    let check = pin!(ask_operators(exchange, owners, request, read_vote, handle_stall));
+    match select(check, timeout).await {
+        Either::Left((result, _)) => {
+            result.inspect(|_| take_slot().into_iter().for_each(Slot::record_success))
+        }
         Either::Right(((), result)) => {
-            slot.record_timeout();
+            take_slot().into_iter().for_each(Slot::record_timeout);
             result.await
         }
     }
@@ -89,6 +103,7 @@ async fn ask_operators(
     owners: Owners,
     request: &Request,
     read_vote: impl Fn(&Response) -> Option<(bool, Epochs)>,
+    handle_stall: impl Fn(&Exchange),
 ) -> Option<bool> {
     let (client, start_time) = (exchange.operation.client.clone(), exchange.get_time());
     let (cache, operators) = (&client.shared.quorum_cache, exchange.operation.get_operators());
@@ -104,7 +119,8 @@ async fn ask_operators(
             return result;
         }
     }
-    let result = collect_votes_until(exchange, request, read_vote, &[], &mut votes).await?;
+    let result =
+        collect_votes_with(exchange, request, read_vote, &[], &mut votes, handle_stall).await?;
     if quorum.is_none() {
         let has_voted = |it: OperatorIndex| votes[it.to_offset()].is_some_and(|it| it.0 == result);
         let (members, now) = (OperatorSet::from_fn(has_voted), exchange.get_time());

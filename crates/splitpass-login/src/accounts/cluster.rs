@@ -20,11 +20,14 @@ use crate::database::{Database, PERMANENT_LIFETIME_MS, Store};
 use crate::error::{ApiError, ErrorCode};
 use crate::metrics::{LabeledCounter, Metrics};
 use crate::secrets::{Secrets, compute_mac};
+use crate::time::get_time_ms;
 
 /// The page asks for a ticket when its form is submitted, and uses it at once.
 const TICKET_LIFETIME: Duration = Duration::from_secs(300);
 /// How long a user waits before an outage is reported. A check takes one round trip.
 const OPERATOR_TIMEOUT: Duration = Duration::from_secs(4);
+/// Until a challenge is this old, a check is taken for a step of its login, such as the exchange of a code.
+const LOGIN_DURATION_MS: i64 = 20_000;
 
 pub struct ClusterClient {
     pub client: Client,
@@ -156,8 +159,13 @@ impl ClusterClient {
 
     /// As [`Self::is_current`], but also sees a write that has not been acknowledged.
     pub async fn ask_operators(&self, token: &Certified<SessionClaims>) -> Result<bool, ApiError> {
+        let age_ms = get_time_ms() - read_creation_time(&token.statement.nonce).0 as i64;
         // Most requests need no check, and should not carry its state.
-        let result = match Box::pin(self.check_client.check_session(token)).await {
+        let result = match age_ms < LOGIN_DURATION_MS {
+            true => Box::pin(self.check_client.check_login(token)).await,
+            false => Box::pin(self.check_client.check_session(token)).await,
+        };
+        let result = match result {
             Err(ClientError::InvalidCredentials) => Ok(false),
             result => result,
         };

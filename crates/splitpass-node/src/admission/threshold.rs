@@ -32,6 +32,8 @@ pub(super) struct RankThreshold {
     pub(super) are_retries_equal: bool,
     /// See [`MAX_FEW_RETRY_DEMAND`].
     pub(super) are_retries_few: bool,
+    /// The same for [`Level::Pooled`], which a small excess of first requests would otherwise starve.
+    are_pooled_few: bool,
 }
 
 /// The requests of one interval.
@@ -64,8 +66,10 @@ impl RankThreshold {
         // One interval with few first requests suffices, so that the state does not outlast the overload.
         let first_count = average.arrival_counts[0].min(2.0 * flow.arrival_counts[0]);
         let demand = first_count / (average.served_count + 1.0);
-        let retry_count = average.arrival_counts[find_index(Level::Retry).expect("it is ranked")];
-        self.are_retries_few = retry_count < MAX_FEW_RETRY_DEMAND * average.served_count;
+        [self.are_retries_few, self.are_pooled_few] = [Level::Retry, Level::Pooled].map(|level| {
+            let count = average.arrival_counts[find_index(level).expect("it is ranked")];
+            count < MAX_FEW_RETRY_DEMAND * average.served_count
+        });
         self.are_retries_equal =
             is_overloaded && demand > EQUAL_RETRY_DEMANDS[usize::from(self.are_retries_equal)];
     }
@@ -74,7 +78,7 @@ impl RankThreshold {
     pub(super) fn merge_level(&self, level: Level) -> Level {
         match level {
             Level::Retry if self.are_retries_equal || self.are_retries_few => Level::First,
-            Level::Pooled if self.are_retries_equal => Level::First,
+            Level::Pooled if self.are_retries_equal || self.are_pooled_few => Level::First,
             _ => level,
         }
     }

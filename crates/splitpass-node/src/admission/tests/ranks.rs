@@ -259,3 +259,16 @@ fn session_checks_get_only_the_capacity_that_first_requests_and_their_retries_le
     assert_eq!(worker.list_tags(Result::is_ok).range(250..500).count(), 250);
     assert_eq!(worker.count_served(Level::Pooled), 250 * (CAPACITY / 4 - 1));
 }
+
+#[test]
+fn few_session_checks_have_the_odds_of_first_requests() {
+    let mut worker = Worker::new(0);
+    let submit_jobs = |worker: &mut Worker| {
+        worker.submit_starts(CAPACITY * 9 / 8);
+        worker.submit_requests(1, MIN_POOLED_COUNTER, ORIGIN);
+    };
+    worker.run_passes(2000, submit_jobs);
+    worker.run_passes(1000, submit_jobs);
+    let count = worker.count_served(Level::Pooled);
+    assert!(count > 150, "{count} of 250");
+}

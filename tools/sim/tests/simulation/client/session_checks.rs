@@ -1,7 +1,11 @@
 //! A busy client's session checks, which go to the three fastest operators first.
 
+use futures::future::{join, join_all, ready};
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::statement::{Certified, SessionClaims};
+use splitpass_protocol::transport::{Hint, ReplyBody, ReplyPacket};
+use splitpass_sim::workload::create_static_key_verifier;
+use splitpass_verifier::LoginRequest;
 
 use super::*;
 
@@ -79,7 +83,7 @@ fn check_sessions_steadily(fixture: &Fixture, token: &Certified<SessionClaims>) 
         fixture.sleep(Duration::from_millis(10) * index).await;
         fixture.client.check_session(token).await == Ok(true)
     });
-    fixture.block_on(futures::future::join_all(checks))
+    fixture.block_on(join_all(checks))
 }
 
 #[test]
@@ -103,7 +107,63 @@ fn checks_without_a_quorum_do_not_double_their_requests_and_then_recover() {
 fn burst_beyond_the_window_waits_for_a_few_round_trips() {
     let (fixture, token) = prepare_check(4);
     let checks = (0..500).map(|_| fixture.client.check_session(&token));
-    let (results, duration) = fixture.measure(futures::future::join_all(checks));
+    let (results, duration) = fixture.measure(join_all(checks));
     assert_eq!(results, vec![Ok(true); 500]);
     assert!(duration < 5 * (3 * STEP + ROUND_TRIP), "{duration:?}");
+}
+
+/// Nodes serve pooled channels last, so an overload can shed all of them and few first requests.
+#[test]
+fn verifier_accepts_a_login_while_session_checks_are_shed_and_fill_the_window() {
+    for check_count in [0, 1000] {
+        let (fixture, token) = prepare_check(5);
+        let session = fixture.log_in_with_known_application_key().unwrap();
+        let request = LoginRequest::new(session.encode_token(), session.compute_proof());
+        let verifier =
+            create_static_key_verifier(fixture.client.clone(), fixture.application_key.clone());
+        for _ in 0..4 {
+            fixture.block_on(join_all((0..200).map(|_| fixture.client.check_session(&token))));
+            fixture.advance_time(SECOND);
+        }
+        fixture.network.set_packet_interceptor(|network, transmission| {
+            let (id, body) = (transmission.packet.get_id(), ReplyBody::Hint(Hint::Overloaded));
+            match id.counter {
+                0 => network.transmit_packet(transmission),
+                _ => ready(Ok(Some(ReplyPacket { id, body }))).boxed(),
+            }
+        });
+        let checks = (0..check_count).map(|index| {
+            let delay = fixture.sleep(Duration::from_millis(2) * index);
+            delay.then(|()| fixture.client.check_session(&token))
+        });
+        let verification = async {
+            fixture.sleep(SECOND).await;
+            let deadline = fixture.scheduler.get_elapsed_time() + SECOND;
+            let result = verifier.verify(&request).await;
+            (result.map(drop), fixture.scheduler.get_elapsed_time() < deadline)
+        };
+        let (_, outcome) = fixture.block_on(join(join_all(checks), verification));
+        assert_eq!(outcome, (Ok(()), true), "{check_count} checks");
+    }
+}
+
+/// Operators answer a key epoch that they do not know with `NotReady`, which the client retries.
+#[test]
+fn forged_tokens_that_no_operator_decides_delay_no_other_check() {
+    let (fixture, token) = prepare_check(6);
+    let mut forged = token.clone();
+    forged.signatures[0].key_epoch = 99;
+    let client = fixture.configure_client(|config| config.timeout = 2 * SECOND);
+    let checks = (0..400).map(|index| {
+        let (fixture, client) = (&fixture, &client);
+        let token = if index % 10 == 0 { &token } else { &forged };
+        async move {
+            fixture.sleep(Duration::from_millis(10) * index).await;
+            let deadline = fixture.scheduler.get_elapsed_time() + 10 * STEP;
+            client.check_session(token).await == Ok(true)
+                && fixture.scheduler.get_elapsed_time() < deadline
+        }
+    });
+    let results = fixture.block_on(join_all(checks));
+    assert_eq!(results.into_iter().filter(|is_timely| *is_timely).count(), 40);
 }
