@@ -1,4 +1,4 @@
-//! Delivery of sealed requests. `docs/internals/transport.md` has the rules.
+//! Delivery of sealed requests. `rules.md` has the rules.
 //!
 //! A [`Scheduler`] decides what to send when, with one [`Delivery`] per operator. They have no keys,
 //! sockets or clock: the caller supplies packets and the time, and sends what they return.
