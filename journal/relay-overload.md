@@ -118,8 +118,22 @@ So a round trip costs the closed listener 8 to 23% of its goodput, not half. It 
 packets cost a relay more than its own work. The queue has a sixth fewer, resets no handshake in flight, and recovers twice as fast.
 
 **Wrong guess.** To bound the cost of connections that expire, I then accepted at most 32 per pass. The kernel's queue filled again. In an overload of 20 s that served 277 and 280 logins/s against the closed listener's
-333 and 301, with more packets and no earlier recovery. The limit is gone again. The table's row is a prototype's, from which the shipped queue differs by its maximum length. It has had no run of its own.
+333 and 301, with more packets and no earlier recovery. The limit is gone again. The table's row is a prototype's, from which the shipped queue differs by its maximum length.
 
 The queue tells a balancer nothing, so it relies on health checks, bounded loads and [the clients' hedging](relay-hedging.md).
 
 **The target of 3 s is missed,** and the p99 needed over 10 s. Refused logins return on new connections for 10 s, and before its handshake a relay cannot tell those from new logins.
+
+## The shipped queue
+
+A language model ran it on loopback with TLS, on a busy machine. Two relays shared a core with nine busy loops, and got 1,300 logins/s for 12 s and then 150. No result was wrong.
+
+| Relay; generator | Of the overload's 15,600 logins, succeeded | Connections per login | The median is under 300 ms after, s |
+|---|---|---|---|
+| A closed listener; the one before hedging | 10,427; 12,289 | 6.4; 8.3 | 6; 4 |
+| The queue; the same | 10,469; 9,919 | 1.7; 1.7 | 2; 2 |
+| The queue; with hedging | 7,065, and 6,468 with a lag of 7 s | 5.0; 3.7 | 4; over 12 |
+| One relay with the queue and four busy loops; the new generator, which then cannot hedge | 7,119 | 6.2 | 6 |
+
+**The rows of the two generators do not compare.** The older one dropped 2,000 to 3,000 logins in the runs that were examined, which relieved its relays. So whether hedges add to an overload is open, although the last row loses as much without them.
+The descriptor limit allowed 15,904 connections, so the queue held about 4,000. At the last row's rate that evicts a connection after about 1 s, and its client returns sooner than after 3 s. The closed listener was not run with the new generator.
