@@ -10,6 +10,8 @@ Each fault has a simulator test that failed before its fix. A, B and C are nodes
 | 3 | No write reached a staged copy, or a moved one that awaited its slow deletion. Both outlast the bound on [erasure](../docs/internals/storage.md#erasure). | A deleted credential stayed until the copy was deleted | The node reads the peers' feeds every 10 s, and replaces the records that it still holds. |
 | 4 | A slow deletion held the flag that repairs of corrupt rows and of lost votes need. | The row was not repaired during the deletion | The deletion stops for them, as for a takeover. The lost vote has no test. |
 | 5 | Recent resets in a staged copy counted against the destination's share of the ticket cap, for an hour even if the copy was abandoned. | `CapReached` with an unused share | Only those of partitions that it serves or owns count. |
+| 6 | Since commit 760dea03, a stalled login asked one random operator for the placements, once. With two replaced nodes, an operator that refused the start and then fell silent ended the login, although four served. Its reply also stopped the search among the siblings. | 6 of 12 logins by datagram failed | It asks up to three operators, 1.5 s apart. The cost at full size is not measured. |
+| 7 | The repair of a corrupt metadata row did not write the links again. Another model found that in the fix of 2. Its test was not run before the fix. | By the code, 2 again after a restart | It writes them from memory. |
 
 ## Finding every node that may have served
 
@@ -46,6 +48,9 @@ These were found by reading, and have no test.
 
 - A balancer lists only a direct predecessor as lost. If a linked node is dead, the takeover waits until its attempts have expired, while four operators serve.
 - Links have no age. After a redirected move, a claimant may wait for a node that served long ago, or import entries that a later owner had confirmed.
+- A link is lost if its row is corrupt at a restart, or a failing disk refused it before one. Fault 2 is then possible.
+- A staged record that a stale source delivers over 20 s after its replacement stays until the copy is used or deleted.
+- Since commit 6e9e6037, the planner subtracts 10% from a copying destination's utilization even if the copy costs less. It can thus fill that node to 90%, which counts as a lag.
 - A node that restarts reads only the last 4,096 entries of each feed for its moved copies. Older deletions take effect when it deletes the copy.
 - If two balancers sign at once and the placement without a lost range wins, that loss no longer counts towards the limit of one per window.
 - If an operator's first placement is signed during `rotate activate`, retiring the key can drop it. Its partitions then return as in an administrator's resharding.

@@ -14,7 +14,7 @@ use splitpass_protocol::encoding::encode;
 use splitpass_protocol::message::{Refusal, Request, Response, WriteHalf};
 use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::transport::{Hint, RequestId};
-use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
+use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 use super::delivery::timers::LINGER_DURATION;
 use super::delivery::{Delivery, Mode, RequestKind};
@@ -25,6 +25,8 @@ use super::{Carrier, ClientError, PlatformFuture};
 
 /// A phase that has no result after this long may be waiting for a node that has lost the partition.
 const STALL_DURATION: Duration = Duration::from_millis(400);
+/// The time after which it asks one more operator for the placements.
+const PLACEMENT_RETRY_INTERVAL: Duration = Duration::from_millis(1500);
 
 /// One phase of an [`Operation`].
 pub(super) struct Exchange {
@@ -34,8 +36,8 @@ pub(super) struct Exchange {
     pub has_sent_document: [bool; OPERATOR_COUNT],
     /// Whether it fetches a document that differs only in its placements. See [`Self::is_update_due`].
     pub needs_placements: bool,
-    /// Whether it has asked for them because it stalled.
-    has_requested_placements: bool,
+    /// The operators that it has asked for them because it stalled.
+    placement_sources: OperatorSet,
     /// Of each request that [`Self::send`] took.
     ids: Vec<(OperatorIndex, Option<RequestId>)>,
     /// When it took them.
@@ -68,7 +70,7 @@ impl Exchange {
             operation,
             has_sent_document: Default::default(),
             needs_placements: false,
-            has_requested_placements: false,
+            placement_sources: OperatorSet::default(),
             ids: Vec::new(),
             send_times: Vec::new(),
             replies: VecDeque::new(),
@@ -127,12 +129,21 @@ impl Exchange {
         self.driver.queue_download(&self.operation, target, DownloadKind::Sealed);
     }
 
-    /// Asks one random operator, once. In a range without a quorum, every login stalls.
+    /// Returns the operators that a stalled phase may still ask. One of any three is honest.
+    fn list_placement_candidates(&self) -> OperatorSet {
+        match self.placement_sources.count() < THRESHOLD {
+            true => self.operation.list_updated_operators() - self.placement_sources,
+            false => OperatorSet::default(),
+        }
+    }
+
+    /// Asks only one random operator, because every login stalls in a range without a quorum.
     fn request_placements(&mut self) {
-        self.has_requested_placements = true;
-        let updated = self.operation.list_updated_operators();
+        let updated = self.list_placement_candidates();
         let [random] = self.operation.client.shared.platform.generate_bytes();
         if let Some(operator) = updated.iter().nth(usize::from(random) % updated.count().max(1)) {
+            self.placement_sources =
+                OperatorSet::from_fn(|it| it == operator || self.placement_sources.contains(it));
             self.queue_download(operator);
         }
     }
@@ -151,10 +162,10 @@ impl Exchange {
 
     /// Returns when a phase that is still blocked fetches the unknown placements.
     fn compute_placement_time(&self) -> Duration {
-        let is_deferred = || !self.operation.list_updated_operators().is_empty();
         let start_time =
-            self.send_times.first().filter(|_| !self.has_requested_placements && is_deferred());
-        start_time.map_or(Duration::MAX, |time| *time + STALL_DURATION)
+            self.send_times.first().filter(|_| !self.list_placement_candidates().is_empty());
+        let delay = PLACEMENT_RETRY_INTERVAL * self.placement_sources.count() as u32;
+        start_time.map_or(Duration::MAX, |time| *time + STALL_DURATION + delay)
     }
 
     /// Returns the next reply or timer event. Replies take precedence.

@@ -55,6 +55,16 @@ impl Claimants {
         node.store.write(batch).map(drop)
     }
 
+    /// Stores all links again, because a corrupt row may have held some.
+    pub(super) fn rewrite_rows(&self, node: &Node) -> Result<(), StoreError> {
+        for (partition, ids) in self.0.lock().iter() {
+            let mut batch = WriteBatch::default();
+            batch.put(Table::Metadata, &build_row_key(*partition), ids);
+            node.store.write(batch)?;
+        }
+        Ok(())
+    }
+
     pub(super) fn list_links(&self, partition: Partition) -> Vec<NodeId> {
         self.0.lock().get(&partition).cloned().unwrap_or_default()
     }

@@ -162,6 +162,7 @@ fn rewrite_metadata(node: &Node) -> Result<(), StoreError> {
     for partition in iter_partitions(&node.get_cluster()) {
         node.lock_partition(partition).rewrite_row()?;
     }
+    node.takeover.claimants.rewrite_rows(node)?;
     position::rewrite_rows(node)?;
     records::rewrite_feed_end(node)?;
     membership::rewrite_cluster(node)

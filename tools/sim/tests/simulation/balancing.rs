@@ -15,7 +15,7 @@ use splitpass_protocol::{AccountId, NodeId, OperatorIndex, Partition, THRESHOLD}
 use splitpass_sim::balancer::{LoadModel, SimulatedBalancer};
 use splitpass_sim::guesser::Guesser;
 use splitpass_sim::scenario::run_balancing_scenario;
-use splitpass_sim::{Host, NetworkConditions, NodeName, Simulation, SimulationConfig};
+use splitpass_sim::{Host, NetworkConditions, NodeName, Simulation, SimulationConfig, Udp};
 
 use crate::support::{SECOND, create_client, drop_peer_requests, get_name, get_operator};
 
@@ -232,6 +232,47 @@ fn a_new_client_finds_the_new_owners_if_the_previous_ones_forward_nothing() {
             });
         }
     }
+}
+
+/// Operator 5 refuses the start and then crashes, so a client that asks it for the placements gets none.
+#[test]
+fn a_new_client_finds_the_new_owners_on_any_carrier_while_another_operator_fails() {
+    let mut failures = Vec::new();
+    for (is_crashed, udp) in [true, false]
+        .into_iter()
+        .flat_map(|it| [Udp::Open, Udp::Blocked, Udp::Absent].map(|udp| (it, udp)))
+    {
+        let fixture = Fixture::new(12);
+        let simulation = &fixture.simulation;
+        simulation.block_on(async {
+            for operator in [1, 2] {
+                fixture.publish_moves(&[operator]);
+                fixture.wait_until(MINUTE, || fixture.is_served_by(operator, 2)).await;
+            }
+            for operator in [1, 2] {
+                match is_crashed {
+                    true => simulation.crash(get_name(operator)),
+                    false => fixture.split_operator(operator),
+                }
+            }
+            let mut codes = Vec::new();
+            for _ in 0..12 {
+                simulation.sleep(10 * SECOND).await;
+                let config = Simulation::build_client_config(&OperatorIndex::ALL);
+                let driver = simulation.create_client_driver_with(udp);
+                let client = Client::new(simulation.get_cluster(), driver, config);
+                let crash = simulation.sleep(SECOND / 5).map(|()| simulation.crash(get_name(5)));
+                simulation.get_disk(get_name(5)).set_failing(true);
+                codes.push(join(fixture.log_in(&client, PASSWORD), crash).await.0);
+                simulation.get_disk(get_name(5)).set_failing(false);
+                simulation.start(get_name(5));
+            }
+            if codes.iter().any(|code| *code != "ok") {
+                failures.push((is_crashed, udp, codes));
+            }
+        });
+    }
+    assert!(failures.is_empty(), "{failures:?}");
 }
 
 /// The destination has none of the partition, and so none of the peers' claims to it.

@@ -263,6 +263,19 @@ fn move_to_a_node_with_an_unannounced_claim_frees_no_guess() {
     }
 }
 
+#[test]
+fn corrupt_row_of_a_nodes_successors_is_written_again() {
+    let fixture = Fixture::new();
+    fixture.publish_move(2);
+    fixture.simulation.block_on(fixture.wait_until_served_by(2, MINUTE));
+    let (disk, key) = (fixture.simulation.get_disk(get_name(1)), b"recovery/claimants/\0\0");
+    let row = disk.get(Table::Metadata, key).expect("it is intact").expect("it exists");
+    disk.corrupt_row(Table::Metadata, key);
+    assert!(disk.get(Table::Metadata, key).is_err());
+    fixture.simulation.advance_time(5 * SECOND);
+    assert_eq!(disk.get(Table::Metadata, key), Ok(Some(row)));
+}
+
 /// Each step moves or stages the partition, restarts a node, or changes which requests are lost.
 #[test]
 fn random_moves_free_no_guess_and_end_with_an_owner_that_serves() {
