@@ -32,3 +32,64 @@ their relays, with 0.2% loss each way, and the relays have [the peak's round tri
 
 1. Does the whole flash crowd hold on the most machines that are available, 510 of 4 vCPUs? If not, which rate does?
 2. With those nodes' spare capacity, is an operator current within 60 s after two minutes of 5,000 changes/s?
+
+## Full size: runs
+
+Commit 297b372b on 498 machines of 4 vCPUs with IFMA, since no more than 500 were available: 36 nodes per operator, 126 relays and 192 generators, on the network above. No host was chosen or left out.
+I did not look for the fewest machines. 108 generators preloaded 200 million accounts in 156 s at the median, 187 s at 90% and 210 s at the last. One run each, and none had a wrong result or an excess guess.
+
+| Run and period | Succeeded | p50 | p99 (limit 705, or 731 in the pause) | Without lagging generators: succeeded; p99 | Typo's p99 |
+|---|---|---|---|---|---|
+| A climb without faults: 10,000/s | all | 590 | 930 | all; 930 | 1,438 |
+| 40,000/s | all | 590 | 949 | all; 949 | 3,948 |
+| 70,000/s | all | 602 | 1,027 | all; 987 | 10,012 |
+| 100,000/s for 20 s | all | 614 | 1,112 | all; 1,007 | 8,214 |
+| **The flash crowd, 180 s at 100,000/s** | **98.25%** | 651 | infinite | 99.979%; 1,090 | infinite |
+| Before the pause | 99.36% | 614 | 1,467 | all; 1,047 | 10,012 |
+| Operator 1 paused | 98.74% | 678 | infinite | 99.992%; 1,134 | infinite |
+| Paused, and 13 relays killed | 97.86% | 678 | infinite | 99.884%; 1,227 | infinite |
+| After the pause | 97.40% | 626 | infinite | all; 1,068 | infinite |
+
+![Latency and goodput](images/flash-crowd.svg)
+
+No rate is known to meet all targets, since the faults ran only at 100,000/s. Without faults, logins met theirs up to 40,000/s in the climb, and typos at 10,000/s.
+
+## Where the time goes
+
+These cover the pause. Request times are histogram bounds, and the paused operator's are left out.
+
+| Phase | Half | 90% | Last |
+|---|---|---|---|
+| A start in a node: p50; p99, ms | 5; 20 | 10; 50 | |
+| Shed or stale packets, % | 0 | 0.2 | 52 |
+| A round in a relay: p50; p99, ms | 75; 150 | 75; 1,000 | 150; 4,000 |
+| A generator's lag: p99 of its worst 5 s, ms | 13 | 160 | 20,424 |
+| A whole login's p99, by generator, ms | 1,068 | 1,328 | infinite |
+
+| The median machine, in cores (us per login) | Node | Relay | Generator |
+|---|---|---|---|
+| Computing | 1.04 (376) | 0.78 (986) | 1.33 (2,553) |
+| Sending and receiving, in the machine's network | 0.75 (270) | 1.37 (1,720) | 1.05 (2,007) |
+| Waiting for the disk | 0.07 | 0 | 0 |
+| Waiting for the host (the worst machine) | 0.20 (2.08) | 0.22 (1.83) | 0.16 (1.59) |
+| Idle | 1.75 | 1.56 | 1.38 |
+
+## Why the last were last
+
+- **Eight generators had 311,789 of the 315,406 failures.** They fell seconds behind one after another, and the failures grew until the load ended. Three of the worst six lost over a core to steal, and the others about half of one.
+  A saturated client process times out, retries and so stays saturated. The other 184 generators served 99.980%.
+- **For generators that did not lag, one twelfth of the accounts had all failures,** during the pause. Checks there reported two overloaded nodes beside the paused one.
+- **The region at 80 ms** had a p99 of 1,156 ms in the climb, and the one at 45 ms 949. Its limit is about 705, and a lost segment costs a TCP timeout of about 280.
+- **Typos wait for the fifth operator.** One node of 180 that sheds holds up to a thirty-sixth of them, which is over 1%. Rejecting on four replies would let two liars refuse a correct password.
+- A relay's network costs nearly twice as much as the relay, with 51 packets per login.
+
+I expected the nodes to be the limit, as at the tenth. With a fifth more of them per login, under one in ten shed at all.
+
+## 5,000 changes a second
+
+`change-burst.toml` pauses operator 5 for two minutes, and 3 s after its return operators 1 and 2 for 27 s. A paused operator stands for one that is cut off.
+
+| Nodes per operator | Logins that succeeded | Changes | p99 while operator 5 is paused; while it is needed | Missed writes; current after |
+|---|---|---|---|---|
+| 6, commit fca40a7f | 65.6%, and the generators dropped 21% | 63.4% | infinite | 413,515; not within the run's 30 s |
+| 36, commit 297b372b | all 5,400,000 | all 900,000 | 128; 447 ms | 600,205; 6 s |

@@ -217,3 +217,31 @@ wide-area network without load, which is 38,000 a second. The runs below are at 
 1. With copies that precede the clients' move, does the balancer relieve starved nodes within three minutes, and how long does a dead machine's replacement take?
 2. Is an operator current within 60 s after two minutes of 5,000 changes/s?
 3. What do changes in one login and cheaper generators do for the peak?
+
+## Fifth series: runs
+
+Cluster F had D's operators and 24 generators of 8 vCPUs. No host was chosen or left out. Its preload took 183 s at the median and 350 s at the last. No run had a wrong result or an excess guess.
+[The flash crowd's page](flash-crowd.md#5000-changes-a-second) has the changes.
+
+| Commit | Run | Succeeded | p50 | p99 | p99 in the pause | Worst 5 s | Connections per operation |
+|---|---|---|---|---|---|---|---|
+| fca40a7f | **180 s, paused for 60** | **all 5,400,000** | 126 | **319** | **346** | 614 | 0.003 |
+| | The same, for the 10 generators that did not lag | all | 121 | 252 | 272 | 382 | |
+| 4e601f05 | 240 s with balancers, three nodes starved, paused for 40 | 90.1% | 169 | infinite | infinite | infinite | 0.69 |
+| | Then 450 s with balancers and one node killed | 99.84% | 126 | 1,588 | | infinite | 0.002 |
+| | The same, for the 3 generators that did not lag | 99.999% | 121 | 247 | | 413 | |
+
+| The long run's pause | Half | 90% | Last |
+|---|---|---|---|
+| A start in a node: p50; p99, ms | 5; 20 | 20; 100 | |
+| Highest queueing delay, ms | 1.9 | 137 | 506 |
+| A node's computing (233 us per login), network, disk and idle time, cores | 1.16, 0.95, 0.07, 1.35 | | |
+| A node's steal, cores | 0.21 | 1.60 | 2.55 |
+| A generator's lag: p99 of its worst 5 s, ms | 10 | 80 | 319 |
+| A whole login's p99, by generator, ms | 289 | 360 | 545 |
+
+- **The slowest ranges each had a node with steal.** Without the lagging generators, the two best ranges had a p99 of 145 and 173 ms, and the others 242 to 267. One node lost 2.4 cores and shed 59% for the whole run.
+- **Typos had a p99 of 7 to 9 s even outside the pause,** probably because they wait for that node.
+- **The third balancer did not relieve the starved nodes.** They kept 585, 683 and 683 partitions. The range with two of them had a third node with steal, and so no quorum: it served 45%, and its machines' packets rose from
+  46,000 to 115,000 a second. Clients fetched placements up to 2,800 times a second at a node. 5,173 correct logins were throttled. [The balancer's page](balancer.md) has the later changes, which have not run at this size.
+- **A dead node's first partitions moved after 301 s,** and its siblings served about 200 of 718 after 485 s. In the same run, a node that was slow by steal went from 683 partitions to 375 in 180 s. Generators dropped 20,222 of the 21,627 logins that failed.
