@@ -20,10 +20,11 @@ function createSource(deployment: Deployment, source: string) {
   const headers = { origin: deployment.origin, "x-forwarded-for": source };
   const send = (path: string, body: object) => agent.send(path, headers, JSON.stringify(body));
   const lookUp = (email = createAddress()) => send("/api/lookup", { email });
-  async function logIn(email: string) {
+  async function logIn(email: string, expectedCode?: string) {
     const { username } = JSON.parse((await lookUp(email)).body) as { username: string };
-    const { status } = await send("/api/login", await deployment.prove(username, PASSWORD));
-    assert.equal(status, 200);
+    const { status, body } = await send("/api/login", await deployment.prove(username, PASSWORD));
+    assert.equal((JSON.parse(body) as { code?: string }).code, expectedCode);
+    assert.equal(status === 200, !expectedCode);
   }
   /** Returns how many lookups precede the first refusal. */
   async function exhaustAllowance() {
@@ -40,6 +41,14 @@ function openLogin(deployment: Deployment, source: string) {
 
 function readCount(deployment: Deployment, result: string): Promise<number> {
   return deployment.readMetric(`attempts_total{result="${result}"}`);
+}
+
+function waitForOutcomes(deployment: Deployment) {
+  return waitUntil("each start has an outcome", async () => {
+    const counts = ["started", "finished", "unfinished"].map((it) => readCount(deployment, it));
+    const [started, finished = 0, unfinished = 0] = await Promise.all(counts);
+    return started === finished + unfinished;
+  });
 }
 
 for (const database of DATABASES) {
@@ -70,11 +79,7 @@ for (const database of DATABASES) {
       await attacker.logIn(user.email);
       await office.logIn(victim.email);
 
-      await waitUntil("each start has an outcome", async () => {
-        const counts = ["started", "finished", "unfinished"].map((it) => readCount(deployment, it));
-        const [started, finished = 0, unfinished = 0] = await Promise.all(counts);
-        return started === finished + unfinished;
-      });
+      await waitForOutcomes(deployment);
       assert.equal(await readCount(deployment, "finished"), 3);
       assert.equal(await readCount(deployment, "unfinished"), 27);
       const series = 'events_total{type="unfinished_login"}';
@@ -93,6 +98,16 @@ for (const database of DATABASES) {
       const { pseudonym } = log.find(({ type }) => type === "unfinished_login") ?? {};
       const warning = log.find(({ message }) => /of an account have not/.test(String(message)));
       assert.ok(pseudonym && warning?.pseudonym === pseudonym);
+    });
+
+    it("has no correct password of an account that needs a new one", async () => {
+      const { email } = await deployment.createUser();
+      await deployment.runCommand("require-new-password", email);
+      const oldCount = await readCount(deployment, "unfinished");
+      await createSource(deployment, "192.0.2.4").logIn(email, "new_password_required");
+      await waitForOutcomes(deployment);
+      assert.equal(await readCount(deployment, "unfinished"), oldCount);
+      assert.equal(await deployment.readMetric('events_total{type="flagged_login"}'), 1);
     });
   });
 }

@@ -36,6 +36,8 @@ pub enum EventType {
     UnfinishedLogin,
     WrongLegacyPassword,
     SuspendedLogin,
+    /// The password was correct, but the account needs a new one.
+    FlaggedLogin,
     /// The password was correct.
     FactorRequested,
     WrongFactor,
@@ -116,6 +118,7 @@ impl EventType {
             | Self::UnfinishedLogin
             | Self::WrongLegacyPassword
             | Self::WrongFactor
+            | Self::FlaggedLogin
             | Self::SuspendedLogin => EventCategory::Failures,
             Self::PasswordLinkRequested | Self::LoginLinkRequested | Self::AddressLinkRequested => {
                 EventCategory::Links

@@ -163,6 +163,8 @@ pub(super) async fn check_legacy_password(
         .filter(|_| account_id == Some(&current.id) && current.is_unmoved())
         .ok_or(ErrorCode::InvalidCredentials)?;
     if current.is_new_password_required {
+        drop(transaction);
+        record_flagged_login(&service, &browser, &current).await;
         return Err(ErrorCode::NewPasswordRequired.into());
     }
     // The ticket sets any password, and gives its holder the recovery code.
@@ -234,7 +236,15 @@ async fn log_in_with_changes(
         }
         let old_email = account.email.clone();
         let is_lost = lost_epoch.is_some();
-        apply_login(&mut transaction, browser, &mut account, login, link_token, is_lost).await?;
+        if let Err(error) =
+            apply_login(&mut transaction, browser, &mut account, login, link_token, is_lost).await
+        {
+            drop(transaction);
+            if error.code == ErrorCode::NewPasswordRequired {
+                record_flagged_login(service, browser, &account).await;
+            }
+            return Err(error);
+        }
         let admitted = (&account, login);
         let admission = if account.has_factors {
             Admission::Pending(PendingLogin::start(&mut transaction, browser, admitted).await?)
@@ -258,6 +268,12 @@ async fn log_in_with_changes(
         return Ok(admission);
     }
     Err(ErrorCode::Unavailable.into())
+}
+
+/// After a breach, each user's first login ends so. That must not slow a shared address down.
+async fn record_flagged_login(service: &Service, browser: &Browser, account: &Account) {
+    service.accounts.store.record_event(Some(&account.id), EventType::FlaggedLogin, browser).await;
+    service.attempts.record_login(browser.source, &account.username);
 }
 
 async fn finish_migration(service: Arc<Service>, id: String, deletion_key: Option<DeletionKey>) {

@@ -12,7 +12,7 @@ use tokio::sync::mpsc;
 use super::pending::Key;
 use crate::accounts::{EventOrigin, EventType};
 use crate::config::DatabaseLocation;
-use crate::database::{DatabaseError, params};
+use crate::database::{Database, DatabaseError, Row, params};
 use crate::jobs::repeat_job;
 use crate::service::Service;
 use crate::time::get_time_ms;
@@ -82,25 +82,36 @@ async fn apply_logins(
 ) -> Result<HashMap<String, String>, DatabaseError> {
     let is_alone = matches!(service.config.database, DatabaseLocation::Sqlite(_));
     let skew_ms = if is_alone { 0 } else { MAX_CLOCK_SKEW_MS };
-    let sql = "WITH named AS MATERIALIZED (
-            SELECT id, username FROM accounts WHERE username = ANY($1) AND email IS NOT NULL)
-        SELECT username, named.id, sessions.source, login_time AS time FROM named
-        LEFT JOIN sessions ON account_id = named.id AND is_event_pending = 1 AND login_time >= $2
-        UNION ALL
-        SELECT username, named.id, source, time FROM named
-        JOIN events ON account_id = named.id AND time >= $2
-            AND type IN ('login', 'factor_requested')
-        ORDER BY time";
     let usernames: Vec<_> = keys.iter().map(|((_, username), _)| username.clone()).collect();
     let oldest_time = keys.iter().map(|(_, time)| *time).min().unwrap_or_default();
-    let mut account_ids = HashMap::new();
-    for row in service.database.query(sql, params![usernames, oldest_time - skew_ms]).await? {
-        let username: String = row.get(0)?;
-        let source = row.get::<Option<String>>(2)?.and_then(|text| text.parse::<IpAddr>().ok());
-        if let Some((source, login_time)) = source.zip(row.get::<Option<i64>>(3)?) {
-            service.attempts.apply_stored_login(&(source, username.clone()), login_time, skew_ms);
-        }
-        account_ids.insert(username, row.get(1)?);
+    let sql = "SELECT id, username FROM accounts WHERE username = ANY($1) AND email IS NOT NULL";
+    let mut usernames_by_id = HashMap::<String, String>::new();
+    for row in service.database.query(sql, params![usernames]).await? {
+        usernames_by_id.insert(row.get(0)?, row.get(1)?);
     }
-    Ok(account_ids)
+    let ids = usernames_by_id.keys().cloned().collect();
+    for row in list_logins(&service.database, ids, oldest_time - skew_ms).await? {
+        let source = row.get::<Option<String>>(1)?.and_then(|text| text.parse::<IpAddr>().ok());
+        if let Some(key) = source.zip(usernames_by_id.get(&row.get::<String>(0)?).cloned()) {
+            service.attempts.apply_stored_login(&key, row.get(2)?, skew_ms);
+        }
+    }
+    Ok(usernames_by_id.into_iter().map(|(id, username)| (username, id)).collect())
+}
+
+/// Returns the account, source and time of each correct password since `min_time`, the oldest first.
+///
+/// A join with `accounts` could not use `events_by_account_id`, which has another collation.
+pub(super) async fn list_logins(
+    database: &Database,
+    account_ids: Vec<String>,
+    min_time: i64,
+) -> Result<Vec<Row>, DatabaseError> {
+    let sql = "SELECT account_id, source, login_time AS time FROM sessions
+        WHERE account_id = ANY($1) AND is_event_pending = 1 AND login_time >= $2
+        UNION ALL
+        SELECT account_id, source, time FROM events WHERE account_id = ANY($1) AND time >= $2
+            AND type IN ('login', 'factor_requested', 'flagged_login')
+        ORDER BY time";
+    database.query(sql, params![account_ids, min_time]).await
 }

@@ -99,7 +99,7 @@ impl Attempts {
         }
     }
 
-    /// Call it after the commit of a session, or of a request for a second factor.
+    /// Call it after the commit of a session, or of a request for a second factor or a new password.
     pub fn record_login(&self, source: IpAddr, username: &str) {
         let is_pending =
             self.pending.finish_start(&(source, username.to_owned()), get_time_ms(), 0);

@@ -4,12 +4,16 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
+use splitpass_prerequisites::requires_program;
 
 use super::AttemptConfig;
 use super::buckets::{Buckets, REFILL_DURATION};
+use super::expiry::list_logins;
 use super::pending::{FIRST_CHECK_DELAY_MS, MAX_START_COUNT, PendingStarts, Start};
 use super::sources::Sources;
 use crate::config::RateLimitConfig;
+use crate::database::params;
+use crate::database::tests::{TestServer, create_database};
 
 const SOURCE: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(192, 0, 2, 1));
 const TICKS_PER_SECOND: u32 = 10;
@@ -138,4 +142,25 @@ fn the_pending_starts_are_bounded() {
     assert_eq!((0..MAX_START_COUNT * 3 / 2).filter(add).count(), MAX_START_COUNT);
     pending.take_expired(&(SOURCE, "0".to_owned()), 0);
     assert!(add(&0));
+}
+
+#[requires_program("postgres")]
+#[tokio::test]
+async fn the_search_for_logins_reads_no_events_of_other_accounts() {
+    let server = TestServer::start("").await;
+    let database = create_database(&server.get_url().into()).await;
+    let transaction = database.begin().await.unwrap();
+    for sql in [
+        "INSERT INTO accounts (id) SELECT n FROM generate_series(1, 5000) AS n",
+        "INSERT INTO events (account_id, time, type, source) SELECT id, 1, 'login', '' FROM accounts",
+        "ANALYZE",
+    ] {
+        transaction.execute(sql, params![]).await.unwrap();
+    }
+    let logins = list_logins(&transaction, vec!["1".into(), "2".into()], 0).await.unwrap();
+    assert_eq!(logins.len(), 2);
+    let sql = "SELECT seq_tup_read + idx_tup_fetch FROM pg_stat_xact_user_tables
+        WHERE relname = 'events'";
+    let row_count: i64 = transaction.query(sql, params![]).await.unwrap()[0].get(0).unwrap();
+    assert!(row_count < 10, "it has read {row_count} events");
 }

@@ -22,7 +22,7 @@ async fn migrate(location: &DatabaseLocation, count: Option<usize>) -> anyhow::R
     migrator::apply_migrations(&database, count).await.map(|()| database)
 }
 
-async fn create_database(location: &DatabaseLocation) -> Database {
+pub async fn create_database(location: &DatabaseLocation) -> Database {
     migrate(location, None).await.unwrap();
     Database::open_location(location, POOL_SIZE).await.unwrap()
 }
