@@ -213,6 +213,19 @@ describe("a branding directory", () => {
     assert.match(String(warning?.keys), / forgot-password /);
   });
 
+  it("shows the default's texts if another instance lacks the page's language", async () => {
+    await using device = await deployment.createDevice({ locale: "ar-EG" });
+    await device.context.route("**/texts-ar.js?*", (route) =>
+      route.continue({ url: route.request().url().replace("texts-ar", "texts-fr") }),
+    );
+    const page = await device.context.newPage();
+    const response = page.waitForResponse(/texts-/);
+    await page.goto(`${deployment.origin}/login`);
+    assert.equal((await response).status(), 200);
+    assert.equal((await response).headers()["cache-control"], "no-store");
+    await waitForHeading(page, "Log in");
+  });
+
   it("keeps the service from starting if it has a mistake", async () => {
     const brandingDirectory = writeDirectory("wrong", { "locales/de/page.ftl": "login = Los" });
     const path = deployment.writeConfig({ brandingDirectory, languages: undefined });

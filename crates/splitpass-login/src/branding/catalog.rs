@@ -32,7 +32,7 @@ struct References {
 
 impl Catalog {
     pub fn parse(text: &str) -> anyhow::Result<Self> {
-        let text = text.replace("\r\n", "\n");
+        let text = text.replace("\r\n", "\n").replace('\r', "\n");
         check_depth(&text)?;
         let resource =
             fluent_syntax::parser::parse_runtime(text.clone()).map_err(|(_, errors)| {

@@ -11,7 +11,7 @@ use http::request::Parts;
 
 use crate::http::{IMMUTABLE, accepts_encoding, compress_with_gzip};
 
-const PATH_PREFIX: &str = "/branding/";
+pub const PATH_PREFIX: &str = "/branding/";
 /// For a URL without the digest, as in `style.css`.
 const SHORT_LIFETIME: HeaderValue = HeaderValue::from_static("public, max-age=300");
 
@@ -42,8 +42,8 @@ impl Files {
         url
     }
 
-    pub fn find(&self, head: &Parts) -> Option<Response> {
-        let file = self.0.get(head.uri.path().strip_prefix(PATH_PREFIX)?)?;
+    pub fn find(&self, name: &str, head: &Parts) -> Option<Response> {
+        let file = self.0.get(name)?;
         let caching = match head.uri.query() {
             None => Some([(CACHE_CONTROL, SHORT_LIFETIME)]),
             Some(query) => (query == file.query).then_some([(CACHE_CONTROL, IMMUTABLE)]),

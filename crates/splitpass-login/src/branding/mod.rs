@@ -11,6 +11,8 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context as _, ensure};
+use axum::response::Response;
+use http::request::Parts;
 use itertools::Itertools as _;
 use strum::VariantArray as _;
 
@@ -18,7 +20,7 @@ use self::catalog::Catalog;
 #[cfg(feature = "fuzzing")]
 pub use self::catalog::{CATALOG_SEED, parse_catalog};
 use self::directory::{Directory, is_image};
-use self::files::Files;
+use self::files::{Files, PATH_PREFIX};
 pub use self::languages::Languages;
 use self::languages::get_primary_subtag;
 use self::layouts::Layouts;
@@ -36,13 +38,14 @@ const BUILT_IN_CATALOGS: [(&str, [&str; 2]); 2] = [
     ),
     ("de", [include_str!("../../locales/de/page.ftl"), include_str!("../../locales/de/mail.ftl")]),
 ];
+const SCRIPT_PREFIX: &str = "texts-";
 const RIGHT_TO_LEFT_LANGUAGES: [&str; 8] = ["ar", "ckb", "dv", "fa", "he", "ps", "ur", "yi"];
 
 pub struct Branding {
     /// In the order of the key `languages`.
     pub languages: Vec<Language>,
-    pub files: Files,
     pub logo_url: Option<String>,
+    files: Files,
     icon_url: Option<String>,
     style_url: Option<String>,
     layouts: Layouts,
@@ -75,6 +78,16 @@ impl Branding {
     /// Returns the index of `tag` in `languages`, or that of the default.
     pub fn find_language_index(&self, tag: &str) -> usize {
         self.languages.iter().position(|language| language.tag == tag).unwrap_or(0)
+    }
+
+    /// An unknown language gets the default's texts, because another instance may have other
+    /// `languages`, and its page is blank without a catalog.
+    pub fn find_file(&self, head: &Parts) -> Option<Response> {
+        let name = head.uri.path().strip_prefix(PATH_PREFIX)?;
+        self.files.find(name, head).or_else(|| {
+            name.starts_with(SCRIPT_PREFIX).then_some(())?;
+            self.files.find(&format_script_name(&self.languages[0].tag), head)
+        })
     }
 
     /// Fills in the placeholders in a part of `index.html`.
@@ -129,7 +142,7 @@ impl Branding {
                 format!("globalThis.catalogSource={}", serde_json::json!(page.serialize()));
             let language = Language {
                 tag: tag.to_owned(),
-                script_url: files.add(&format!("texts-{tag}.js"), script.into()),
+                script_url: files.add(&format_script_name(tag), script.into()),
                 page_texts: page.format_messages(tag, &config.name),
                 mail_texts: mail.format_messages(tag, &config.name),
             };
@@ -155,6 +168,10 @@ impl Branding {
 pub fn format_english(key: &str) -> String {
     let catalog = Catalog::parse(BUILT_IN_CATALOGS[0].1[0]).expect("a test parses it");
     catalog.format_messages(ENGLISH, "").remove(key).unwrap_or_default()
+}
+
+fn format_script_name(tag: &str) -> String {
+    format!("{SCRIPT_PREFIX}{tag}.js")
 }
 
 /// Returns the tags whose catalogs make up that of `tag`. A later one overrides an earlier one.

@@ -99,6 +99,14 @@ fn a_region_overrides_its_language_and_html_escapes_texts() {
 }
 
 #[test]
+fn a_comment_ends_at_each_kind_of_line_break() {
+    for line_break in ["\n", "\r\n", "\r"] {
+        let catalog = Catalog::parse(&["# A", "a = B", "b = C"].join(line_break)).unwrap();
+        assert_eq!(catalog.list_keys().collect_vec(), ["a", "b"], "{line_break:?}");
+    }
+}
+
+#[test]
 fn accept_language_selects_by_weight_and_prefix() {
     let tags = ["en", "de", "de-CH", "pt-BR"].map(str::to_owned);
     let languages = Languages::try_from(tags.to_vec()).unwrap();

@@ -118,7 +118,7 @@ impl Server {
     pub(super) fn find_file(&self, head: &Parts) -> Option<Response> {
         match head.uri.path() {
             "/cluster.json" => Some(self.documents.serve_cluster(&self.service, head)),
-            path if path.starts_with("/branding/") => self.service.branding.files.find(head),
+            path if path.starts_with("/branding/") => self.service.branding.find_file(head),
             path => self.assets.find(path.strip_prefix("/assets/")?, &head.headers),
         }
     }
