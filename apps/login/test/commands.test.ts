@@ -271,6 +271,15 @@ describe("the development command", () => {
     await submitForm(page, "Create the account", { "New password": PASSWORD });
     assert.equal(await waitForResult(page), "Save your recovery code");
 
+    const response = await fetch(`http://127.0.0.1:${port + 4}/v1/show-account`, {
+      method: "POST",
+      headers: { authorization: "Bearer development" },
+      body: JSON.stringify({ account: "alice@example.com" }),
+    });
+    assert.match(await response.text(), /"registered"/);
+    const metrics = await fetch(`http://127.0.0.1:${port + 5}/metrics`);
+    assert.match(await metrics.text(), /splitpass_login_attempts_total/);
+
     // A browser opens connections in advance, and may never send a request on them.
     await once(connect(port, "localhost").resume(), "connect");
     assert.ok((await fetch(`http://localhost:${port}/healthz`)).ok);

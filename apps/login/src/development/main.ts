@@ -1,6 +1,7 @@
 // Runs the service with a development cluster and a local inbox, until SIGINT or SIGTERM.
 
 import { execFileSync, spawn } from "node:child_process";
+import { hash } from "node:crypto";
 import { once } from "node:events";
 import { existsSync, mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
@@ -12,6 +13,7 @@ import { Inbox } from "./inbox.js";
 
 /** The API of `example/orders_api.py`. */
 const RESOURCE = "urn:example:orders";
+const ADMINISTRATION_TOKEN = "development";
 
 const { values } = parseArgs({
   options: {
@@ -23,15 +25,20 @@ const { values } = parseArgs({
 const directory = resolve(values.dir);
 const port = Number(values.port);
 const [inboxPort, mailPort, applicationPort] = [port + 1, port + 2, port + 3];
+const [administrationPort, metricsPort] = [port + 4, port + 5];
 const configPath = join(directory, "login.json");
 
 /** Keeps the keys that the user has edited or added. The ports follow the command line. */
 function writeConfig(): { origin: string; secretsFile?: string } {
   const applicationUrl = `http://127.0.0.1:${applicationPort}`;
   const resources = { [RESOURCE]: ["orders:read"] };
+  const text = existsSync(configPath) ? new TextDecoder().decode(readFileSync(configPath)) : "{}";
+  const oldConfig = JSON.parse(text) as { administration?: object };
+  const sha256 = hash("sha256", ADMINISTRATION_TOKEN);
   const config = {
     clusterFile: "cluster/cluster.json",
     registrarKeyFile: "cluster/registrar.key",
+    brandingDirectory: "branding",
     apis: [{ resource: RESOURCE, scopes: ["orders:read"] }],
     clients: [
       {
@@ -53,10 +60,15 @@ function writeConfig(): { origin: string; secretsFile?: string } {
         resources,
       },
     ],
-    ...(existsSync(configPath) &&
-      (JSON.parse(new TextDecoder().decode(readFileSync(configPath))) as object)),
+    ...oldConfig,
     origin: `http://localhost:${port}`,
     port,
+    metricsPort,
+    administration: {
+      tokens: [{ name: "development", role: "administrator", sha256 }],
+      ...oldConfig.administration,
+      port: administrationPort,
+    },
     // Earlier releases wrote it. The service has its own.
     relay: undefined,
     mail: { url: `smtp://127.0.0.1:${mailPort}`, from: "login@example.com" },
@@ -81,7 +93,7 @@ async function startProgram(program: string, args: string[], readyText: string) 
 }
 
 process.umask(0o077);
-mkdirSync(directory, { recursive: true });
+mkdirSync(join(directory, "branding"), { recursive: true });
 const location = ["--dir", join(directory, "cluster"), "--base-port", values["base-port"]];
 // The cluster prints its relay's URL when all of its processes are ready.
 const stopCluster = await startProgram(
@@ -106,6 +118,8 @@ await once(inboxPage.listen(inboxPort, "127.0.0.1"), "listening");
 const stopService = await startProgram(program, ["serve", "--config", configPath], "Serving");
 console.log(`Login service  ${origin}
 Inbox          http://localhost:${inboxPort}
+Administration http://127.0.0.1:${administrationPort}/openapi.yaml, with the token ${ADMINISTRATION_TOKEN}
+Metrics        http://127.0.0.1:${metricsPort}/metrics
 Configuration  ${configPath}
 Press Ctrl-C to stop.`);
 
