@@ -124,7 +124,7 @@ impl Client {
         let inheritance = recovery_code.is_none().then(|| {
             Inheritance::new(self, account, kind == WriteKind::Refresh, inherited_key.clone())
         });
-        let mut unsent_dealing: Option<Dealing> = None;
+        let (mut unsent_dealing, mut login) = (None::<Dealing>, None);
         loop {
             let parameters = DealingParameters::new(&self.get_cluster());
             let mut dealing = match unsent_dealing.take() {
@@ -139,7 +139,6 @@ impl Client {
                 }
             };
             operation.adopt_cluster();
-            let mut login = None;
             if std::mem::take(&mut is_first_dealing) {
                 if self.is_legacy {
                     operation.borrow_channels();
@@ -147,6 +146,10 @@ impl Client {
                 let transfers = (inheritance.as_ref(), &key_transfer);
                 login =
                     Box::pin(begin_login(operation, kind, authority, transfers, device)).await?;
+                // The login authorizes only one value, and may have brought a newer `cluster.json`.
+                if dealing.get_parameters() != DealingParameters::new(&self.get_cluster()) {
+                    continue;
+                }
             }
             let key = inheritance.as_ref().map_or_else(|| inherited_key.clone(), |it| it.get_key());
             device_key = select_kept_key(kind, device).unwrap_or(device_key);
@@ -177,7 +180,7 @@ impl Client {
                 backup: backup.map(|backup| (backup, &key)),
                 inheritance: inheritance.as_ref().map(|inheritance| (inheritance, &key)),
                 key_transfer: Some(&key_transfer),
-                login: Mutex::new(login),
+                login: Mutex::new(login.take()),
             };
             if let Some(receipt) = write.run(operation, device).await? {
                 if let Some(inheritance) = &inheritance {

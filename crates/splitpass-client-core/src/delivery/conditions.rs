@@ -29,6 +29,8 @@ pub struct Conditions {
     pub round_trips: PerCarrier<Option<Duration>>,
     /// The operators that have replied.
     pub reply_count: usize,
+    /// How many operators owe their first reply and have no failed connection.
+    pub silent_count: usize,
     /// Whether silence probably means shedding: a flooded node sends hints for only a part of it.
     pub is_congested: bool,
     /// Whether three operators shed requests, or one does and none has replied.

@@ -79,9 +79,13 @@ impl Scheduler {
         let refusing_count = count(|it| {
             it.silence.is_shed[Carrier::Relay as usize] && it.silence.has_connection_failed
         });
+        let silent_count = count(|it| {
+            it.reply_carrier.is_none() && it.pending.is_some() && !it.silence.has_connection_failed
+        });
         let is_settled = count(Delivery::is_settled) >= THRESHOLD;
         self.settled_since = is_settled.then(|| self.settled_since.unwrap_or(now));
         self.conditions.reply_count = reply_count;
+        self.conditions.silent_count = silent_count;
         self.conditions.has_relay_reply |= relayed_count > 0;
         self.conditions.has_datagram_path |=
             self.deliveries.iter().any(|it| it.has_recent_datagram(now));

@@ -45,6 +45,8 @@ impl SuspendedLogin {
         let mut login = self.0.take().expect("only this call and the destructor take the login");
         (login.purpose, login.expiry) = (Purpose::Write(intent), None);
         login.state.phase = Phase::Waiting;
+        // A dealing during the suspension has postponed it.
+        login.exchange.operation.deadline = operation.deadline;
         let now = login.exchange.get_time();
         login.exchange.driver.scheduler.begin_round(now);
         let outcome = login.run_to_completion().await;

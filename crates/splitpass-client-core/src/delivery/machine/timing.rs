@@ -184,7 +184,8 @@ impl Delivery {
             (Https, State::Due) if request.kind == RequestKind::Download && relay.is_in_flight => {
                 return Some(relay.last_time + conditions.get_download_delay());
             }
-            // TCP retransmits by itself, so a silent connection is not replaced.
+            // TCP retransmits by itself, so a silent connection is replaced only late, and only for
+            // the third reply: a paused node may have dropped the request, and retries get no copies.
             (Https, _)
                 if conditions.has_datagram_path
                     && request.fits_datagrams()
@@ -193,6 +194,12 @@ impl Delivery {
             {
                 let has_ended =
                     self.silence.has_connection_failed || self.silence.is_shed[Https as usize];
+                let is_last_candidate = lacks_one_reply && conditions.silent_count == 1;
+                if !has_ended && is_last_candidate && !conditions.has_shed_datagram {
+                    let time = time + conditions.timeout / 2;
+                    let has_time = time + LAST_RETRY_LEAD <= self.get_deadline(conditions);
+                    return (is_blocked && has_time).then_some(time);
+                }
                 return (is_blocked && has_ended && !self.is_shed())
                     .then_some(time + OVERLOAD_CONNECTION_DELAY * (1 + u32::from(is_congested)));
             }

@@ -16,6 +16,7 @@ use splitpass_sim::hooks::{HookedPlatform, PlatformHooks, StretchFuture};
 use splitpass_sim::malicious::{Behavior, Coalition};
 use splitpass_verifier::internal::OfflineVerifier;
 
+use super::transport::SlowStretch;
 use super::*;
 
 /// Returns the key epochs of each credential that a client sent to operator 1.
@@ -77,6 +78,27 @@ impl PlatformHooks for StretchCounter {
 }
 
 #[test]
+fn change_that_learns_a_key_rotation_in_its_login_needs_no_second_login() {
+    // The second dealing takes longer than the part of the timeout that the login has left.
+    for stretch_duration in [Duration::ZERO, 2 * SECOND] {
+        let fixture = Fixture::new(9);
+        let hooks = SlowStretch(stretch_duration);
+        let platform = HookedPlatform { inner: fixture.create_client_driver(), hooks };
+        let config = Simulation::build_client_config(&OperatorIndex::ALL);
+        let config = ClientConfig { timeout: 3 * SECOND, ..config };
+        let client = Client::new(fixture.get_cluster(), Arc::new(platform), config);
+        fixture.rotate_keys();
+        let change = client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
+        fixture.block_on(change).unwrap();
+        let finishes = fixture.list_receivers(is_finish);
+        assert!(finishes.iter().all_unique(), "{stretch_duration:?}: {finishes:?}");
+        assert_eq!(list_written_key_epochs(&fixture), [[1; 5]], "{stretch_duration:?}");
+        fixture.advance_time(TIMEOUT);
+        assert_eq!([1, 2, 3, 4, 5].map(|operator| fixture.count_attempts(operator)), [0; 5]);
+    }
+}
+
+#[test]
 fn change_that_deals_again_searches_the_subsets_only_once() {
     let (fixture, stretch_count) = (Fixture::new(9), Arc::<AtomicUsize>::default());
     let hooks = StretchCounter(Arc::clone(&stretch_count));
@@ -104,7 +126,7 @@ fn change_that_deals_again_searches_the_subsets_only_once() {
     fixture
         .block_on(client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default()))
         .unwrap();
-    // Two credentials and ten subsets. The second login waits for no disk, and begins with the honest one.
+    // Two credentials and ten subsets.
     assert_eq!(stretch_count.load(Ordering::Relaxed), 12);
 }
 

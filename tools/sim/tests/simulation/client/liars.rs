@@ -75,15 +75,32 @@ fn install_fast_liars(fixture: &Fixture) {
     }
 }
 
+/// Runs `change`, and publishes `rotated` during its first search. The client learns that document too
+/// late for its first value, and so logs in again. Returns the output and the total duration.
+fn run_with_late_rotation<T>(
+    fixture: &Fixture,
+    change: impl Future<Output = T>,
+    rotated: splitpass_protocol::cluster::Cluster,
+    stretch_duration: Duration,
+) -> (T, Duration) {
+    let (mut change, delay) = (Box::pin(change), stretch_duration * 3 / 2);
+    drop(fixture.block_on(futures::future::select(&mut change, Box::pin(fixture.sleep(delay)))));
+    fixture.publish_cluster(rotated);
+    let (output, duration) = fixture.measure(change);
+    (output, delay + duration)
+}
+
 #[test]
 fn change_that_deals_again_completes_after_a_second_search_that_outlasts_the_timeout() {
     let fixture = Fixture::new(4);
     // The second credential and the second login's two runs take 3.3 s, more than one extension.
-    let client = create_client_with_stretch(&fixture, TIMEOUT, Duration::from_millis(1100));
-    fixture.rotate_keys();
+    let stretch_duration = Duration::from_millis(1100);
+    let client = create_client_with_stretch(&fixture, TIMEOUT, stretch_duration);
+    let [_, activated, _] = fixture.prepare_rotation(OperatorIndex::ALL[4]);
     install_fast_liars(&fixture);
     let change = client.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
-    assert_eq!(fixture.block_on(change).unwrap().version, 2);
+    let (result, _) = run_with_late_rotation(&fixture, change, activated, stretch_duration);
+    assert_eq!(result.unwrap().version, 2);
 }
 
 #[test]
@@ -93,7 +110,7 @@ fn second_search_extends_the_timeout_although_the_first_did_not() {
     let storage = Arc::new(crate::support::MemoryStorage::default());
     let client = create_slow_client(&fixture, TIMEOUT).with_storage(Some(storage));
     fixture.block_on(client.register("bob", PASSWORD, Default::default())).unwrap();
-    fixture.rotate_keys();
+    let [_, activated, _] = fixture.prepare_rotation(OperatorIndex::ALL[4]);
     let scheduler = Arc::clone(&fixture.scheduler);
     // The timeout begins after the first credential's Argon2id run, so this precedes the deadline.
     let arrival_time = scheduler.get_elapsed_time() + TIMEOUT + STRETCH_DURATION / 2;
@@ -106,7 +123,7 @@ fn second_search_extends_the_timeout_although_the_first_did_not() {
     };
     fixture.intercept(get_delay, corrupt_evaluations(2));
     let change = client.change_password("bob", PASSWORD, NEW_PASSWORD, Default::default());
-    let (result, duration) = fixture.measure(change);
+    let (result, duration) = run_with_late_rotation(&fixture, change, activated, STRETCH_DURATION);
     assert_eq!(result.unwrap().version, 2);
     assert!(duration > TIMEOUT + STRETCH_DURATION, "{duration:?}");
 }

@@ -33,7 +33,7 @@ const MILLISECOND: Duration = Duration::from_millis(1);
 struct Capture(Arc<Mutex<Vec<(Duration, Transmission)>>>);
 
 /// Makes each Argon2 run take this long.
-struct SlowStretch(Duration);
+pub(super) struct SlowStretch(pub(super) Duration);
 
 impl PlatformHooks for SlowStretch {
     fn stretch(

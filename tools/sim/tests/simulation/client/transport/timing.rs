@@ -45,6 +45,21 @@ fn one_loss_without_a_spare_operator_or_history_costs_about_one_round_trip() {
 }
 
 #[test]
+fn third_operator_that_loses_an_early_connection_and_all_datagrams_gets_a_second_connection() {
+    let fixture = Fixture::new(0);
+    let is_first_connection = AtomicBool::new(true);
+    fixture.intercept_packets(move |network, it| {
+        let is_lost = it.destination == get_name(3)
+            && (it.carrier == Carrier::Datagram
+                || is_first_connection.swap(false, Ordering::Relaxed));
+        if is_lost { drop_packet() } else { network.transmit_packet(it) }
+    });
+    // No datagram arrives within 250 ms, so the client connects to all operators.
+    fixture.set_round_trips([300; 5]);
+    fixture.measure_login(&fixture.create_client_through(&[1, 2, 3]));
+}
+
+#[test]
 fn each_round_ends_with_its_own_three_fastest_operators() {
     for (start_stall, finish_stall) in iproduct!(2..=4, 2..=4).filter(|it| it.0 != it.1) {
         let fixture = Fixture::new(1);
