@@ -28,3 +28,6 @@ The login service's choice has no test, and the overload with real processes was
 - A revocation is not delayed. A check that waits is sent later, a cached answer counts its age from before the wait, and a failed check accepts nothing.
 
 **What stays.** Session checks beyond that tenth get only the capacity that logins leave, and anyone can send requests that count as checks. A client whose checks all take over 1 s begins four a second for each set of nodes.
+
+**Open, from a second model's reading.** A forged token with an unknown key epoch frees its slot and is then repeated for 10 s, about 18 rounds; at most three further rounds would bound that. A replay of a finished login
+starts a check outside the window before its challenge is found to be used; one such check per nonce would bound that. If the first relay fails while the hedge's response is held, the client still waits for a fifth of its timeout.
