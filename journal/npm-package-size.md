@@ -182,3 +182,4 @@ The account key and the third round of a change raised it to 413.4 KB, and the l
 The hedged request to a second relay, the wait for its connection and the timed question about an outage raised it to 416.0 KB, and the limit to 417 KB.
 
 The four calls that expose the account key raised it by 1.3 KB, to 417.3 KB, and the limit to 418.3 KB. They are flags of existing exports, so they share those futures and their glue code.
+The fixes for [two seeds](bug-seeds-01-second-login-and-silent-connection.md) and the reviews brought it to 418,445 bytes, and the limit to 418.6 KB.

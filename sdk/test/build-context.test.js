@@ -35,9 +35,9 @@ test("every manifest and source enters it, with the files that the sources inclu
   const includedPaths = sources
     .filter((path) => path.startsWith("crates/") || path.startsWith("examples/"))
     .flatMap((path) =>
-      [...readFile(path).matchAll(/"([\w./-]+\.(?:css|ftl|html|in|js|sql|svg|txt|json|yaml))"/g)].map(
-        ([, name]) => join(dirname(path), name),
-      ),
+      [
+        ...readFile(path).matchAll(/"([\w./-]+\.(?:css|ftl|html|in|js|sql|svg|txt|json|yaml))"/g),
+      ].map(([, name]) => join(dirname(path), name)),
     )
     .filter((path) => trackedPaths.includes(path) && !path.includes("/tests/"));
   assert.ok(includedPaths.some((path) => path.endsWith("common-passwords.txt")));
