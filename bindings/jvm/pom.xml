@@ -2,7 +2,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>splitpass</groupId>
   <artifactId>splitpass</artifactId>
-  <version>0.4.1</version>
+  <version>0.5.0</version>
   <description>Threshold password login: the Splitpass client and verifier</description>
   <licenses>
     <license><name>MIT</name></license>
