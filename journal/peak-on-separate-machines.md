@@ -245,3 +245,9 @@ Cluster F had D's operators and 24 generators of 8 vCPUs. No host was chosen or 
 - **The third balancer did not relieve the starved nodes.** They kept 585, 683 and 683 partitions. The range with two of them had a third node with steal, and so no quorum: it served 45%, and its machines' packets rose from
   46,000 to 115,000 a second. Clients fetched placements up to 2,800 times a second at a node. 5,173 correct logins were throttled. [The balancer's page](balancer.md) has the later changes, which have not run at this size.
 - **A dead node's first partitions moved after 301 s,** and its siblings served about 200 of 718 after 485 s. In the same run, a node that was slow by steal went from 683 partitions to 375 in 180 s. Generators dropped 20,222 of the 21,627 logins that failed.
+
+## Sixth series: questions
+
+1. A machine's network is one thread, and a generator of 8 vCPUs nearly fills it. Do 64 generators of 4 vCPUs stop lagging?
+2. Are twelve nodes of 2 vCPUs per operator better than six of 4? They have twice the network threads, and fewer idle vCPUs to wake. Both layouts run alternately from the same generators.
+3. Do the balancer's later fixes relieve starved nodes, and replace a dead one in eight minutes? What are today's figures through relays, for a starved range and for a rebuild?
