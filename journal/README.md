@@ -1,62 +1,9 @@
 # Journal
 
-A file whose name starts with `bug-` records one bug: who found it, how it showed, its cause, its fix or why it is open, and its test. Every
-other file records a design decision, with the options that were tried. Files describe the code of their time.
+Each page below records a design decision or a measurement, with the options that were tried. Pages describe the code of their time.
+[bugs.md](bugs.md) lists the pages about single bugs.
 
-A bug's id is the start of its file's name, so `storage/02` and `storage-02` are `bug-storage-02-*.md`, and `KB7` is `bug-kb07-*.md`. The first
-part names the area in which it was found. `KB` bugs were known at commit 339ba26, and `NS` bugs were seen there without a reproduction. `seed` bugs are named after the simulator's seed that showed them. These ids share
-another's file:
-
-| Ids | File |
-|---|---|
-| storage/08 | [bug-backup-03-restore-accepts-damaged-copy.md](bug-backup-03-restore-accepts-damaged-copy.md) |
-| keys/12, reports/05, storage/11 | [bug-backup-08-node-check-misses-stored-state.md](bug-backup-08-node-check-misses-stored-state.md) |
-| keys/14 | [bug-backup-11-local-commands.md](bug-backup-11-local-commands.md) |
-| storage/10 | [bug-backup-18-finding-outlasts-files.md](bug-backup-18-finding-outlasts-files.md) |
-| history/07 | [bug-clients-04-login-shows-replaced-code.md](bug-clients-04-login-shows-replaced-code.md) |
-| history/06 | [bug-clients-07-update-gives-up.md](bug-clients-07-update-gives-up.md) |
-| connectors-14 | [bug-clients-12-aborted-login-has-effects.md](bug-clients-12-aborted-login-has-effects.md) |
-| connectors-08 | [bug-connectors-05-policy-header.md](bug-connectors-05-policy-header.md) |
-| clients/02 | [bug-history-01-killed-write-loses-device-key.md](bug-history-01-killed-write-loses-device-key.md) |
-| pages/1 | [bug-history-02-follow-up-login-replaces-result.md](bug-history-02-follow-up-login-replaces-result.md) |
-| clients/03 | [bug-history-04-login-overwrites-device-key.md](bug-history-04-login-overwrites-device-key.md) |
-| core-01, operator-04 | [bug-kb02-fenced-owner-as-source.md](bug-kb02-fenced-owner-as-source.md) |
-| operator-05 | [bug-kb03-share-recovery-races.md](bug-kb03-share-recovery-races.md) |
-| core3-05 | [bug-operator3-04-changes-drop-approval.md](bug-operator3-04-changes-drop-approval.md) |
-| operator3-05 | [bug-operator3-06-deferred-profile-is-lost.md](bug-operator3-06-deferred-profile-is-lost.md) |
-| core-05, operator-07 | [bug-kb17-operators-without-a-new-key.md](bug-kb17-operators-without-a-new-key.md) |
-| operator2-03 | [bug-kb04-three-lost-disks-without-old-keys.md](bug-kb04-three-lost-disks-without-old-keys.md) |
-| operator2-02 | [bug-operator-09-backup-into-private-directory.md](bug-operator-09-backup-into-private-directory.md) |
-| clients2-03 | [bug-clients-19-lookups-starve-the-application.md](bug-clients-19-lookups-starve-the-application.md) |
-| clients2-04 | [bug-clients-22-concurrent-downloads.md](bug-clients-22-concurrent-downloads.md) |
-| clients2-06 | [bug-clients2-01-verification-outlasts-its-lease.md](bug-clients2-01-verification-outlasts-its-lease.md) |
-| clients2-07, clients3-02 | [bug-provider-20-refused-sender-loses-mail.md](bug-provider-20-refused-sender-loses-mail.md) |
-| clients2-08 | [bug-clients-20-silent-pooled-connections.md](bug-clients-20-silent-pooled-connections.md) |
-| clients2-09 | [bug-clients-21-small-stack.md](bug-clients-21-small-stack.md) |
-| clients3-01, writefix3-03 | [bug-clients-24-service-lookups.md](bug-clients-24-service-lookups.md) |
-| clients3-03, clients3-04, writefix3-04 | [bug-provider-21-imported-ban.md](bug-provider-21-imported-ban.md) |
-| nodefix2-01 | [bug-core-06-future-write-time.md](bug-core-06-future-write-time.md) |
-| nodefix2-02 | [bug-review-03-cap-rounded-up.md](bug-review-03-cap-rounded-up.md) |
-| nodefix2-03 | [bug-kb28-import-limits.md](bug-kb28-import-limits.md) |
-| nodefix2-05 | [bug-core-02-clock-skew-blocks-writes.md](bug-core-02-clock-skew-blocks-writes.md) |
-| final4-01 | [bug-clientfix4-01-login-stays-on-throttled-key.md](bug-clientfix4-01-login-stays-on-throttled-key.md) |
-| core-03 | [bug-kb21-approvals-and-cap.md](bug-kb21-approvals-and-cap.md) |
-| nodefix-01 | [bug-keys-01-stale-application-key.md](bug-keys-01-stale-application-key.md) |
-| backup/14 | [bug-keys-02-rebuild-after-rotations.md](bug-keys-02-rebuild-after-rotations.md) |
-| reports/10 | [bug-provider-02-firebase-csv.md](bug-provider-02-firebase-csv.md) |
-| pages/5 | [bug-provider-05-lost-mail-uses-quota.md](bug-provider-05-lost-mail-uses-quota.md) |
-| connectors-09 | [bug-provider-06-mail-confirmed-before-stored.md](bug-provider-06-mail-confirmed-before-stored.md) |
-| appfix-03 | [bug-provider-10-duplicate-id.md](bug-provider-10-duplicate-id.md) |
-| reports/01 | [bug-provider-19-forwarded-port.md](bug-provider-19-forwarded-port.md) |
-| review/08 | [bug-review-04-attempt-flood.md](bug-review-04-attempt-flood.md) |
-| keys/11 | [bug-review-11-show-attempts.md](bug-review-11-show-attempts.md) |
-| backup/12 | [bug-storage-03-stalled-disk-is-ready.md](bug-storage-03-stalled-disk-is-ready.md) |
-| backup/10 | [bug-storage-05-node-init-does-not-resume.md](bug-storage-05-node-init-does-not-resume.md) |
-| backup/09, nodefix-02 | [bug-storage-09-full-disk-sigbus.md](bug-storage-09-full-disk-sigbus.md) |
-| webdemo/4 | [bug-webdemo-03-logout-loses.md](bug-webdemo-03-logout-loses.md) |
-| webdemo/6 | [bug-webdemo-05-false-statements.md](bug-webdemo-05-false-statements.md) |
-
-## Decisions since 0.4.1
+## Decisions of 0.5.0
 
 - [The account key in the packages, the example and an upgrade](account-key-interfaces.md)
 - [The account key, and a change in one login](account-key.md)
@@ -103,7 +50,6 @@ another's file:
 - [What a login costs a relay, and how far that can fall](relay-cost-per-login.md)
 - [Passing a slow or dead relay](relay-hedging.md)
 - [A relay under a memory limit](relay-memory.md)
-- [A relay in an overload](relay-overload.md)
 - [A relay's packets at full size](relay-packets.md)
 - [Running a workload on many hosts](runs-on-many-hosts.md)
 - [The cost of a session check and of a password change](session-checks-and-changes.md)
@@ -116,3 +62,83 @@ another's file:
 - [Where the time goes](where-the-time-goes.md)
 - [The client's side of a write in two datagrams](write-halves-in-the-client.md)
 - [A write in two datagrams, and `cluster.json` in pages](write-in-two-datagrams.md)
+
+## Earlier decisions that 0.5.0 revised
+
+- [Preloading 40 million accounts](bulk-preload.md)
+- [Busy accounts under the guess limit](busy-accounts.md)
+- [The order of CI's jobs](continuous-integration.md)
+- [The load generator](load-generator.md)
+- [The size of the npm package](npm-package-size.md)
+- [Keeping a recovery code through an interrupted write](recovery-code-backup.md)
+- [Nodes limit the rate of refreshes](refresh-rate.md)
+- [A relay in an overload](relay-overload.md)
+
+## Earlier decisions
+
+- [Rebuilding a partition that three operators have lost](accepting-data-loss.md)
+- [Admission without I/O](admission.md)
+- [Argon2id speed and WebAssembly size](argon2-and-wasm-size.md)
+- [One attempt across versions, and the owner's other device](attempts-across-versions.md)
+- [An audit log that can fail](audit-log.md)
+- [Four AVX2 lanes](avx2-lanes.md)
+- [The baseline](baseline.md)
+- [Bindings for Python, Kotlin, Java and Swift](bindings.md)
+- [The client in a browser](browser-client.md)
+- [A client's delivery as state machines](client-delivery.md)
+- [When the client retries, and when it says "wrong password"](client-retries.md)
+- [Two clocks per node](clocks.md)
+- [How cluster.json changes](cluster-json-chains.md)
+- [Reads from a cold page cache](cold-reads.md)
+- [Precedence among writes, and the entry held for a new password](competing-writes.md)
+- [Durability of an attempt's removal](confirmation-durability.md)
+- [The cost of a new connection](connection-cost.md)
+- [Showing that the SIMD back end is constant-time](constant-time-checks.md)
+- [Corrupt rows](corrupt-rows.md)
+- [Splitting the protocol crate](crate-layout.md)
+- [Erasing replaced credentials](erasure.md)
+- [Timing of real and unknown accounts](fake-credential-timing.md)
+- [Faults on real processes](fault-harness.md)
+- [Showing that each fault's test fails without its fix](fault-mutations.md)
+- [Registration grants are bound to a one-time holder key](grant-holder-key.md)
+- [Sending a login to five operators, or to fewer and hedging](hedging.md)
+- [One history checker for the simulator, the load generator and the fault harness](history-checker.md)
+- [The size that holds the peak](holding-the-peak.md)
+- [Importing password hashes](import.md)
+- [Showing that the checker catches faults](injected-faults.md)
+- [Rotating keys without failing a login](key-rotation.md)
+- [The load model](load-model.md)
+- [Background work of the guess limit](login-background-work.md)
+- [A login's latency inside the servers](login-latency.md)
+- [The login service](login-service.md)
+- [What a login reports when fewer than five operators evaluate](login-verdicts.md)
+- [Sizing machines for the peak](machine-sizing.md)
+- [Measurements of release 0.1.0](measurements-over-tls.md)
+- [Running the largest model checks in CI](model-reductions.md)
+- [A node's peers confirm that the cluster is new](new-cluster.md)
+- [A whole node's CPU per login](node-cpu.md)
+- [Findings that the reviews left open](open-findings.md)
+- [Overload control](overload-control.md)
+- [The owner's part of the guess limit after a rebuild](owner-reserve-after-rebuild.md)
+- [Fencing by ownership epochs](ownership-epochs.md)
+- [Argon2id's lanes in parallel](parallel-argon2.md)
+- [The peak on twenty vCPUs per operator](peak-with-datagrams.md)
+- [Promise checks](promise-check.md)
+- [Protocol logic as async functions over injected traits](protocol-without-io.md)
+- [A rebuild in proportion to its data](rebuild-window.md)
+- [Correct logins that stale and rebuilt operators refused](refusals-at-stale-operators.md)
+- [The relay and its link](relay-link.md)
+- [Repair by feeds and range digests](repair.md)
+- [Revocation by a lease](revocation-lease.md)
+- [Sealed packets, and how a client chooses their route](sealed-transport.md)
+- [Security review](security-review.md)
+- [Recovering shares](share-recovery.md)
+- [Eight-lane SIMD back end](simd-backend.md)
+- [The cost of a simulator seed](simulator-cost.md)
+- [One store with one log](single-store.md)
+- [Limits per source address](source-limits.md)
+- [Test results](test-results.md)
+- [Tickets: when a write voids one, and what that costs](tickets.md)
+- [The cost of a userinfo call](userinfo-cost.md)
+- [Per-account Paxos with aborts, against two malicious operators](write-consensus.md)
+- [Writes in an overload](writes-in-an-overload.md)

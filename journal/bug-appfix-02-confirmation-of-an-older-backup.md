@@ -4,7 +4,7 @@
 next login returned the code again. A reset left the replaced code's backup.
 
 **Cause.** The old item `.returned` holds a backup's ID and its request's digest, so it did not decode, and no `.copies` item exists yet. The
-tester's note had the two layouts as equal.
+report had the two layouts as equal.
 
 **Fix.** The client reads both layouts, and removes the backup that an old one names. A confirmation that names its code cannot tell whether
 that backup holds it. It saves an item `.confirmed`, and the next login or change removes the backup if the codes are equal.

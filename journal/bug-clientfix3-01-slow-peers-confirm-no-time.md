@@ -10,4 +10,4 @@
 
 **Cost.** A peer that falls silent between the two requests delays that round by 1 s more.
 
-**Test.** `downtime_counts_at_a_round_trip_of_600_ms` failed before the fix. The tester's script no longer shows the bug.
+**Test.** `downtime_counts_at_a_round_trip_of_600_ms` failed before the fix. The reproduction script no longer shows the bug.

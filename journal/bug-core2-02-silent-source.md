@@ -6,4 +6,4 @@
 
 **Fix.** Every failed first copy counts against the peer (`takeover/precopy.rs`). It has no cost.
 
-**Test.** `source_that_is_silent_about_records_is_not_asked_first_for_later_partitions` measured 25.8 s before the fix. The tester's script now takes 16 s.
+**Test.** `source_that_is_silent_about_records_is_not_asked_first_for_later_partitions` measured 25.8 s before the fix. The reproduction script now takes 16 s.

@@ -8,6 +8,6 @@
   malformed `attributes`. It reads `EMAIL` only for an id with `f:`, because a local user may edit their attributes, and `EMAIL_VERIFIED` only for that address.
 - **Cost:** A local user with a custom attribute `ENABLED` of another value is suspended too.
 - **Test:** `federated_users_keep_their_ban` and `federated_users_keep_their_address_and_its_verification` in `splitpass-rows`. Both failed before the fix.
-- **Rerun:** The tester's script now finds the account suspended and its login refused, in SQLite and PostgreSQL.
+- **Rerun:** The reproduction script now finds the account suspended and its login refused, in SQLite and PostgreSQL.
 - **Left:** A ban that only the external directory holds is in no export. The guide says to add it.
 - **Notes:** The shape is from Keycloak's `AbstractUserAdapterFederatedStorage`; no Keycloak was run.

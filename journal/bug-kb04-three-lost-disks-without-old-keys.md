@@ -21,7 +21,7 @@ That was not timed on a large store. `rotate erase` waits for it, and needs all 
 
 **Tests.** `password_survives_three_lost_disks_after_a_key_erasure` and `password_survives_the_lost_disks_of_three_replaced_operators` were expected failures. They are now in `recovery::shares::copies`, with tests of a second
 erasure, lying holders, a backup from before a resharding and an earlier release. `passwords_survive_three_lost_disks_right_after_rotate_erase` runs the real programs.
-The tester's script, without its `allow-recovery` steps, gets five `unavailable` from 0.3.0 and five logins now.
+The reproduction script, without its `allow-recovery` steps, gets five `unavailable` from 0.3.0 and five logins now.
 
 ## What stays open
 

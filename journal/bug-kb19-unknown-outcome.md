@@ -3,7 +3,7 @@
 **Found by** the language model that designed the write protocol, and shown on the real programs by one that checked clients' histories. Another tried to refute the argument.
 
 **No fix exists** for the late commit. Once three operators have accepted a value it is chosen, although nobody may know yet. A login that then reaches one of them and
-two others looks the same whether the other two acceptors exist or not, and the brief requires it to succeed. The value must commit later, because a
+two others looks the same whether the other two acceptors exist or not, and the availability promise requires it to succeed. The value must commit later, because a
 proposer that is cut off may already have told the client so. A value that no operator has accepted cannot commit after its authorization's 4 s.
 
 Making logins wait for an undecided value does not help. If only one of a login's three operators has accepted it, that one would have to refuse while it is cut off from

@@ -2,8 +2,8 @@
 
 **Found by** the language model that designed the [write protocol](write-consensus.md), in the simulator. Another tried to refute the argument, and failed.
 
-**No fix exists.** Take operators 4 and 5, cut off from 2 and 3, and a client that reaches 1, 4 and 5. In one run nothing was written, and the brief requires
-the login. In another, 1, 2 and 3 acknowledged a change, as the brief also requires, and 1 lies. Operators 4 and 5, the client and the application get the
+**No fix exists.** Take operators 4 and 5, cut off from 2 and 3, and a client that reaches 1, 4 and 5. In one run nothing was written, and the availability promise requires
+the login. In another, 1, 2 and 3 acknowledged a change, as that promise also requires, and 1 lies. Operators 4 and 5, the client and the application get the
 same messages in both.
 
 | Idea | Why it fails |

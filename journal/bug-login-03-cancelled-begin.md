@@ -6,5 +6,5 @@
 - **Fix:** `beginTransaction` rolls back if it fails. Kysely's driver discards the connection if that rollback fails too.
 - **Cost:** One round trip after such a failure.
 - **Test:** `apps/login/test/database.test.ts`, "rolls back a transaction whose setup fails". It failed before the fix.
-- **Rerun:** After the tester's 72 bursts of cancellations, all 4,698 requests of the next 21 s succeeded.
+- **Rerun:** After the reproduction's 72 bursts of cancellations, all 4,698 requests of the next 21 s succeeded.
 - **Notes:** A first version also closed connections on SQLSTATE `25P02`, on the wrong guess that a cancelled `ROLLBACK` returns one to the pool.

@@ -10,6 +10,6 @@
 
 **Cost.** A malicious operator can delay such a backup by 8 minutes with the default 1,024 partitions.
 
-**Test.** `node_that_has_just_rebuilt_collects_the_copies_of_distant_peers` had about 82 of 200 copies before the fix. The tester's script now logs in all 30 accounts at 80 ms.
+**Test.** `node_that_has_just_rebuilt_collects_the_copies_of_distant_peers` had about 82 of 200 copies before the fix. The reproduction script now logs in all 30 accounts at 80 ms.
 
 It did not cover [an operator with several nodes](bug-operator4-01-backup-of-second-node-lacks-copies.md).

@@ -25,4 +25,4 @@ at once, no mark survives, and they need `tolerated_missing_shares`.
 client's, and waits for that operator. A lying helper can still get shares marked, and so leave a node ready without them. `splitpass status --check` and the alert count all missing shares.
 `known_issue_node_that_lacks_a_share_beside_a_lying_helper_is_not_ready` is the expected failure.
 
-**Tests.** `recovery::shares::readiness` in the simulator. Three tests in `processes/shares.rs` used to wait for a 200 from a node without shares, and now require the 503. The tester's script no longer shows the bug.
+**Tests.** `recovery::shares::readiness` in the simulator. Three tests in `processes/shares.rs` used to wait for a 200 from a node without shares, and now require the 503. The reproduction script no longer shows the bug.

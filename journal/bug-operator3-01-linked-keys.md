@@ -12,4 +12,4 @@ next command deletes a leftover without touching other programs' files. Deleting
 
 **Cost.** The target's directory must be writable. Keys that an earlier release left behind a former link must be deleted by hand.
 
-**Test.** `rotation_replaces_the_targets_of_links_and_deletes_their_temporary_files`. The tester's script showed the bug before, and no longer does.
+**Test.** `rotation_replaces_the_targets_of_links_and_deletes_their_temporary_files`. The reproduction script showed the bug before, and no longer does.

@@ -10,9 +10,9 @@ profile until three operators held it, and only two did.
 
 **Fix.** Such a node takes the profile at once if the same document retires a key that signed it.
 
-**Cost.** Nodes could again hold the [losing one of two profiles](bug-lead-losing-profile-beside-retirement.md), which is fixed only in part. Nodes of 0.3.0 still spread the retirement alone until they are upgraded.
+**Cost.** Nodes could again hold the [losing one of two profiles](bug-reading-losing-profile-beside-retirement.md), which is fixed only in part. Nodes of 0.3.0 still spread the retirement alone until they are upgraded.
 
 **Rejected.** Deferring the retirement too would also hide the signers' later keys. After two rotations the node could then connect to no three voters, and would never catch up.
 
-**Test.** `argon2_profile_reaches_all_nodes_together_with_a_signers_later_retirement` failed before. The tester's two scripts no longer show the bug. The case of one lost disk ran from a copy
+**Test.** `argon2_profile_reaches_all_nodes_together_with_a_signers_later_retirement` failed before. The two reproduction scripts no longer show the bug. The case of one lost disk ran from a copy
 that passes `--immediately` to `rotate activate`.

@@ -14,4 +14,4 @@ operator could prevent every backup.
 since the takeover, which the command [now reports](bug-operator4-01-backup-of-second-node-lacks-copies.md). The other three operators' copies still make the passwords work. `known_issue_node_that_rebuilds_beside_a_stopped_operator_collects_its_copies` is an expected failure.
 
 **Tests.** `node_that_has_just_rebuilt_collects_the_copies_beside_a_silent_peer` asserts that the copies are missing before the new step. `backup_right_after_a_rebuild_restores_the_shares_of_all_operators` runs the
-real programs, and was not run without the fix. The tester's script now gets ten logins, after a replacement and after a rebuild.
+real programs, and was not run without the fix. The reproduction script now gets ten logins, after a replacement and after a rebuild.

@@ -8,7 +8,7 @@ Found by a language model that tested the storage.
 before the last header at or below the checkpoint.
 
 **Fix.** The replay reads every segment, and steps over the groups that the checkpoint covers. Every start erases all headers past the end
-of the log, not only after a gap. That also closes the lead that a third start could mix two histories.
+of the log, not only after a gap. That also removes the suspicion that a third start could mix two histories.
 
 **Cost.** A start reads the free segments too, up to 256 MiB.
 

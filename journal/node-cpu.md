@@ -180,7 +180,7 @@ more work when it resumes, so it sleeps less often and fills its batches. Nearly
 by the equal-load trials below, and not by these ratios.
 
 A first comparison with `baseline`, at 800 and 500 logins/s beside a build, gave medians of 752 and 1,176 us against 479 and 791
-with IFMA and 680 and 1,036 without. Other runs of this round: at that load average, reused connections gave 1.44x with 2,579 failed logins, because the generator
+with IFMA and 680 and 1,036 without. Other runs: at that load average, reused connections gave 1.44x with 2,579 failed logins, because the generator
 was starved. One login's cryptography gave 4.13x to 4.34x, then 3.95x to 4.11x on the final code with a busier host.
 
 ## Roofline

@@ -66,6 +66,9 @@ Firefox is probably slower (159, 153 and 173% against 138, 155 and 139%). Firefo
 A first login in Chromium without isolation is not slower than in release 0.1.0. Commit 83f531c was not measured again, and its 45 ms
 remain unexplained.
 
+Immediately after `Client.create`, a login on four cores took 272, 166 and 220 ms in Node.js. Isolated, it took 288, 192 and 230 in Chromium, and 341, 197 and 260 in Firefox.
+Otherwise it took 273, 293 and 284, and 301, 301 and 391. With four cores, no page was blocked for more than 39 ms.
+
 **Why 40% is missed.** After each run, a copy of the script recorded the times of sends, replies and worker messages. The table has the
 range of the three medians in ms, for later logins and, in parentheses, for first ones.
 

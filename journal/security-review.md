@@ -374,7 +374,7 @@ test, for one liar to make a wrong share stay, or for a client to exceed the gue
 
 The first three have tests that failed before their fixes. The third left one case, found by reading: hints are forged, two of the three operators
 that a client probes are down, and the third refuses its probe during a restart. In the load model a fixed fourth probe lowered the
-goodput through a relay from 83% to 82% at three times the capacity and from 15% to 11% at ten times, so the reviewer left it out. The fix itself changed neither figure.
+goodput through a relay from 83% to 82% at three times the capacity and from 15% to 11% at ten times, so it was left out. The fix itself changed neither figure.
 Seed 5107 then hit that case, and `7e96c3d` adds a probe for each one that fails. The review found that correct, and did not measure its goodput.
 
 ### Replaced tests

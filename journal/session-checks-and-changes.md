@@ -9,7 +9,7 @@ A check cost a node 77 us against a target of 25, and a change 2,350 against 1,2
 **Both targets are missed.** One node had a core of a 32-core AMD EPYC with IFMA, and the other four shared three with the generator. Other jobs raised the load average from 2 to 49 during the runs. The
 figures are that node's CPU time beyond a run with only the logins, with 20,000 accounts, in three alternating runs of 6 s.
 
-| Work, us | 0.4.1 | With this round's node and client, up to the write in two datagrams |
+| Work, us | 0.4.1 | With 0.5.0's node and client, up to the write in two datagrams |
 |---|---|---|
 | A check, at 5,000/s beside 100 logins/s | 58, 55, 55 | 41, 43, 38 |
 | A change, at 100/s beside 10 logins/s | 3,270, 3,250, 3,260 | 2,650, 1,820, 2,270 |
