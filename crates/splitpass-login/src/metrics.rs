@@ -1,4 +1,4 @@
-//! `docs/guide/login-service.md` describes the metrics, and `deploy/monitoring` has their alerts.
+//! The metrics that `/metrics` serves. `deploy/monitoring` has their alerts.
 
 use std::time::Duration;
 
