@@ -1,108 +1,28 @@
 //! The durable sliding log of one account's unconfirmed attempts.
 
+mod entry;
+mod limits;
 mod row;
 
 use std::borrow::Borrow;
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use splitpass_protocol::cluster::Settings;
-use splitpass_protocol::statement::Confirmation;
 use splitpass_protocol::store::{LogPosition, Mutation, StoreError, Table, WriteBatch};
-use splitpass_protocol::ticket::Action;
 use splitpass_protocol::{AccountId, AttemptId};
 
+use self::entry::UNCONFIRMABLE_BIT;
+pub(super) use self::entry::{Entry, EntryClass, EntryKey};
+pub(super) use self::limits::{Access, Class, Limits, Usage};
 use self::row::Row;
 use super::evaluations::{CredentialId, Evaluations, UnprovedEvaluation};
 use super::gauges::Expiries;
 use super::proof::Proof;
 use crate::Node;
 
-/// The bit of [`EntryKey::version`] that marks an entry which only its expiry removes. No account
-/// reaches such a version, so no proof covers it, also at a peer that does not know the bit.
-const UNCONFIRMABLE_BIT: u64 = 1 << 63;
 /// From this many times L evaluations on, an entry stays for as long as its evaluation. The account's
 /// holder could otherwise add L of them with each write.
 const MAX_EVALUATION_FACTOR: usize = 8;
-
-/// The guess limit's parameters, derived from the cluster's settings.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Limits {
-    /// L: the most entries of all classes.
-    pub total: usize,
-    /// The most entries of [`Class::Open`].
-    pub open: usize,
-    /// The most entries of [`Class::Ticket`]. It is 0 unless a registrar has [`Action::Admit`].
-    ticket: usize,
-    /// How many of the last entries are held for the first login with a newly set password.
-    held: usize,
-    /// Below this many entries and reservations, a start is evaluated without a reservation.
-    pub immediate: usize,
-    /// How long an entry counts after its latest answer.
-    pub attempt_lifetime: Duration,
-    /// The largest difference between a start's timestamp and the node's time.
-    pub context_lifetime: Duration,
-}
-
-/// The part of the guess limit that an entry occupies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) enum Class {
-    /// Available to any request.
-    Open,
-    /// Available only with a signature by the device key or the recovery key.
-    Owner,
-    /// Available only with an `admit` ticket.
-    Ticket,
-}
-
-/// The [`Class`] of an entry, and what is known of its requests' tickets.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) enum EntryClass {
-    Open,
-    Owner,
-    Ticket,
-    /// As `Open`, and no operator with at most this many settings updates can have admitted the
-    /// entry's guess to the ticket holders' part. Since format version 5.
-    Ticketless(u32),
-}
-
-/// An account's entries and reservations in each class.
-#[derive(Clone, Copy)]
-pub(super) struct Usage {
-    open: usize,
-    ticket: usize,
-    owner: usize,
-    /// Whether the entries that are held for a newly set password are available.
-    is_new_password: bool,
-}
-
-/// What decides how much of the guess limit a start may use.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Access {
-    /// The class that the start has a verified proof for.
-    pub class: Class,
-    /// The version that set the account's password, or 0 without an account.
-    pub generation: u64,
-}
-
-/// An attempt, and the version at which a proof of its password removes its entry.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct EntryKey {
-    pub attempt: AttemptId,
-    pub version: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Entry {
-    pub key: EntryKey,
-    pub class: EntryClass,
-    pub proof: Proof,
-    /// Milliseconds on the aging clock.
-    expiry_ms: u64,
-    /// Whether more than one answer may depend on the entry, which forbids a rollback.
-    is_renewed: bool,
-}
 
 /// The unexpired entries and evaluations of one account. The second field is what the gauges have
 /// counted for its row.
@@ -111,141 +31,6 @@ pub(super) struct Entry {
 /// same password under every key.
 #[derive(Debug, Default)]
 pub(super) struct AttemptLog(Row, Expiries);
-
-impl Limits {
-    pub(super) fn new(settings: &Settings) -> Self {
-        let total = settings.guess_limit as usize;
-        let shared = total - total / 3;
-        let open = if settings.has_action(Action::Admit) { total.div_ceil(2) } else { shared };
-        Self {
-            total,
-            open,
-            ticket: shared - open,
-            // The owner's part must keep an entry for an unchanged password.
-            held: usize::from(total / 3 >= 2),
-            immediate: (total / 4).max(1),
-            attempt_lifetime: settings.get_attempt_lifetime(),
-            context_lifetime: settings.get_context_lifetime(),
-        }
-    }
-
-    /// Returns whether `class` has capacity beside `usage`. That implies [`AttemptLog::permits`].
-    pub(super) fn has_capacity(&self, class: Class, usage: &Usage) -> bool {
-        let Usage { open, ticket, owner, is_new_password } = *usage;
-        let used_count = open + ticket + owner;
-        // Open entries exceed their part after a rebuild, and after tickets are first enabled.
-        let free_ticket_count = self.ticket.saturating_sub(ticket + open.saturating_sub(self.open));
-        let held_count = if is_new_password { 0 } else { self.held };
-        match class {
-            Class::Open => {
-                open + owner < self.open
-                    && open + ticket < self.get_shared_count()
-                    && used_count < self.total
-            }
-            Class::Ticket => free_ticket_count > 0 && used_count < self.total,
-            Class::Owner => used_count + free_ticket_count + held_count < self.total,
-        }
-    }
-
-    /// Returns the most entries outside the owner's part.
-    fn get_shared_count(&self) -> usize {
-        self.open + self.ticket
-    }
-}
-
-impl Class {
-    /// Returns whether a start whose proof grants this class may use the part `class`.
-    pub(super) fn includes(self, class: Self) -> bool {
-        class == Self::Open || class == self
-    }
-}
-
-impl EntryClass {
-    pub(super) fn get_class(self) -> Class {
-        match self {
-            Self::Open | Self::Ticketless(_) => Class::Open,
-            Self::Owner => Class::Owner,
-            Self::Ticket => Class::Ticket,
-        }
-    }
-
-    /// Returns the class after a renewal in `next`. It is ticketless only if every request was.
-    fn merge(self, next: Self) -> Self {
-        match (self, next) {
-            (Self::Ticketless(first), Self::Ticketless(second)) => {
-                Self::Ticketless(first.min(second))
-            }
-            (_, Self::Ticketless(_)) => Self::Open,
-            _ => next,
-        }
-    }
-}
-
-impl From<Class> for EntryClass {
-    fn from(class: Class) -> Self {
-        match class {
-            Class::Open => Self::Open,
-            Class::Owner => Self::Owner,
-            Class::Ticket => Self::Ticket,
-        }
-    }
-}
-
-impl Usage {
-    /// Counts `entries`, for a start at the password that `generation` set.
-    ///
-    /// An owner who fills the limit with typos and then resets must be able to log in. The held
-    /// entries therefore open once a password is set, until an attempt at it uses the owner's part.
-    pub(super) fn new(entries: &[&Entry], generation: u64) -> Self {
-        let is_previous = |entry: &&Entry| entry.key.get_account_version() < generation;
-        let is_new_password = entries.iter().any(is_previous)
-            && entries.iter().filter(|entry| entry.class == EntryClass::Owner).all(is_previous);
-        let mut usage = Self { open: 0, ticket: 0, owner: 0, is_new_password };
-        entries.iter().for_each(|entry| *usage.get_count_mut(entry.class.get_class()) += 1);
-        usage
-    }
-
-    /// Counts a reservation for a start with `access`. It closes the held entries as its entry would.
-    pub(super) fn add_reservation(&mut self, access: Access, generation: u64) {
-        *self.get_count_mut(access.class) += 1;
-        self.is_new_password &= access.class != Class::Owner || access.generation < generation;
-    }
-
-    pub(super) fn get_count_mut(&mut self, class: Class) -> &mut usize {
-        match class {
-            Class::Open => &mut self.open,
-            Class::Ticket => &mut self.ticket,
-            Class::Owner => &mut self.owner,
-        }
-    }
-}
-
-impl Entry {
-    /// Returns whether no operator can have admitted this entry's guess to [`Class::Owner`].
-    fn is_unproved(&self) -> bool {
-        self.class != EntryClass::Owner && self.proof == Proof::Absent
-    }
-
-    /// Returns whether no operator can have admitted this entry's guess outside [`Class::Open`].
-    fn is_anonymous(&self) -> bool {
-        matches!(self.class, EntryClass::Ticketless(_)) && self.is_unproved()
-    }
-
-    /// Returns whether the two count alike and for equally long.
-    pub(super) fn is_equivalent(&self, other: &Self) -> bool {
-        *self == Self { is_renewed: self.is_renewed, ..*other }
-    }
-
-    /// Returns the end of the entry's lifetime on the aging clock.
-    pub(super) fn get_expiry(&self) -> Duration {
-        Duration::from_millis(self.expiry_ms)
-    }
-
-    /// Returns how far the latest answer is from `stamp`, the current [`Node::get_aging_stamp`].
-    pub(super) fn get_age(&self, limits: &Limits, stamp: Duration) -> Duration {
-        self.get_expiry().abs_diff(stamp + limits.attempt_lifetime)
-    }
-}
 
 impl AttemptLog {
     /// Reads the log of `account`. A caller that stores it again holds the account's lock.
@@ -498,36 +283,6 @@ fn keep_latest(entries: &mut Vec<impl Borrow<Entry>>, count: usize, predicate: f
     });
 }
 
-impl EntryKey {
-    /// Returns `version` without [`UNCONFIRMABLE_BIT`].
-    pub(super) fn get_account_version(self) -> u64 {
-        self.version & !UNCONFIRMABLE_BIT
-    }
-
-    /// Returns a key of the same attempt that a proof covers only if it covers both keys.
-    fn merge(self, other: Self, is_covered: impl Fn(Self, u64) -> bool) -> Self {
-        let (older, newer) =
-            if self.version <= other.version { (self, other) } else { (other, self) };
-        if is_covered(older, newer.version) {
-            newer
-        } else {
-            // With the older version, an attempt from before a reset never closes the held entry.
-            Self { version: older.version | UNCONFIRMABLE_BIT, ..older }
-        }
-    }
-
-    /// Returns the confirmation that removes this entry of `account`.
-    pub(super) fn to_confirmation(self, account: AccountId) -> Confirmation {
-        Confirmation { account, attempt: self.attempt, version: self.version }
-    }
-}
-
-impl From<&Confirmation> for EntryKey {
-    fn from(confirmation: &Confirmation) -> Self {
-        Self { attempt: confirmation.attempt, version: confirmation.version }
-    }
-}
-
 impl Node {
     /// Returns the number of unconfirmed attempts that count against `account` at this node.
     pub fn count_attempts(&self, account: &AccountId) -> Result<usize, StoreError> {
@@ -538,6 +293,7 @@ impl Node {
 #[cfg(test)]
 pub(super) mod tests {
     use splitpass_crypto::Digest;
+    use splitpass_protocol::cluster::Settings;
 
     use super::*;
 
