@@ -37,8 +37,8 @@ pub trait Platform: ThreadSafe + 'static {
     /// Returns the sockets and connections of one operation.
     fn open_carriers(&self) -> Box<dyn Carriers>;
 
-    /// Completes when an operation that has read its storage may compute. A platform with one thread
-    /// paces them here, because many reads can complete at once.
+    /// Completes when an operation that has read its storage may compute, and before its timeout
+    /// begins. A busy platform paces operations here, so that those in progress get their replies in time.
     fn wait_for_time_slice(&self) -> PlatformFuture<()> {
         Box::pin(std::future::ready(()))
     }

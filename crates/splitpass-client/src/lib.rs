@@ -21,6 +21,7 @@ mod connector;
 mod datagrams;
 mod file_storage;
 mod https;
+mod pacer;
 mod platform;
 mod sockets;
 mod state_directory;

@@ -17,6 +17,7 @@ use crate::FileStorage;
 use crate::carriers::NativeCarriers;
 use crate::datagrams::Datagrams;
 use crate::https::{Pool, RequestLimits};
+use crate::pacer::Pacer;
 use crate::sockets::SocketPool;
 
 /// Argon2id with at most this many KiB times passes takes less time than a thread hand-off.
@@ -31,6 +32,7 @@ pub struct NativePlatform {
     sockets: Arc<SocketPool>,
     pool: Arc<Pool>,
     limits: Arc<RequestLimits>,
+    pacer: Arc<Pacer>,
 }
 
 /// The options of a [`NativePlatform`].
@@ -70,6 +72,7 @@ impl NativePlatform {
             pool: Arc::new(Pool::new(None)),
             source_address: None,
             limits: Arc::new(RequestLimits::new(options.max_connections_per_operator)),
+            pacer: Arc::default(),
         }
     }
 
@@ -146,6 +149,10 @@ impl Platform for NativePlatform {
             max_response_bytes: self.max_response_bytes,
             body_guard: Arc::default(),
         })
+    }
+
+    fn wait_for_time_slice(&self) -> PlatformFuture<()> {
+        Box::pin(Arc::clone(&self.pacer).wait_for_admission())
     }
 
     fn create_storage(&self) -> Option<Arc<dyn Storage>> {

@@ -178,6 +178,12 @@ impl Driver {
         }
     }
 
+    /// Waits in the client library's queue of new operations. The clients' own platforms skip it, so that
+    /// one queue has all kinds of operation, and the scheduling lag includes it.
+    pub(super) async fn wait_for_time_slice(&self) {
+        self.native.wait_for_time_slice().await;
+    }
+
     pub(super) fn get_setup_client(&self) -> &Client {
         &self.setup_client
     }

@@ -9,6 +9,7 @@ use splitpass_client_core::ClientError;
 use splitpass_history::{Operation, Outcome};
 use splitpass_protocol::message::MAX_AUTHORIZATION_LIFETIME;
 use tokio::sync::Semaphore;
+use tokio::time::{timeout, timeout_at};
 
 use super::changes::ChangePool;
 use super::driver::{Clock, Completion, Driver, User};
@@ -24,6 +25,8 @@ pub(super) const CHANGING_IDS: std::ops::Range<u64> = 1 << 62..1 << 63;
 /// An operation that finds the generator at its concurrency limit for this long is dropped and
 /// counts as failed. A longer queue would keep the load up after an overload has ended.
 const MAX_QUEUEING_DELAY: Duration = Duration::from_secs(1);
+/// The same for one that waits for the generator's CPU.
+const MAX_LAG: Duration = Duration::from_secs(10);
 /// No account has this password.
 const WRONG_PASSWORD: u64 = u64::MAX;
 
@@ -67,8 +70,11 @@ impl Run {
         tokio::task::yield_now().await;
         let Operations { permits, check_permits, .. } = &self.operations;
         let permits = if kind == Kind::SessionCheck { check_permits } else { permits };
-        let permit =
-            tokio::time::timeout_at((due + MAX_QUEUEING_DELAY).into(), permits.acquire()).await;
+        let permit = timeout_at((due + MAX_LAG).into(), async {
+            self.operations.driver.wait_for_time_slice().await;
+            timeout(MAX_QUEUEING_DELAY, permits.acquire()).await
+        });
+        let permit = permit.await.flatten();
         let timing = Timing { due, start: Instant::now() };
         let Operations { driver, selector, pool, unknown_accounts, .. } = &self.operations;
         if permit.is_err() {
