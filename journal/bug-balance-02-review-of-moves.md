@@ -40,17 +40,38 @@ For fault 3, deleting faster would make a relieved node shed again. Comparing di
 
 The first fix of fault 3 ran a timer on every node, which changed the simulator's random schedule. `claims_that_slow_nodes_lose_leave_no_entry_at_the_others` moves no
 partition, but then left 4 entries at two operators where it permits 3. The task now runs only while a node has such a copy, which restores the schedule.
-That test's bound therefore does not hold under every schedule. The cause was not examined.
+That test's bound therefore did not hold under every schedule: [lost-claims.md](lost-claims.md#claims-to-an-operator-that-is-not-yet-known-as-slow) has the cause.
+
+## Lost links, losses and placements
+
+A later pass reproduced the remainders that touch a promise. Each test failed before its fix. Faults 8 to 12 each freed 8 guesses. In 8, 9 and 11, no peer has heard of B's claim, as in 2.
+
+| | Fault | Fix |
+|---|---|---|
+| 8 | A's link to C was corrupt at a restart, or A was restored from an earlier image. | A suspect or rolled-back store links every partition to all siblings until it serves it again. The link is the node number 0 in the existing row. |
+| 9 | A's disk refused the link, C served, and A restarted. | Under a placement, A answers only once the link is durable. An administrator's resharding still gets an answer. |
+| 10 | B restarted with a corrupt metadata row after it had fenced A. A suspect store deleted its predecessor, so B served as after a rebuild. | It keeps the predecessor for its attempts and links. If that row is the lost one, it starts from a link. |
+| 11 | C did without A, which was listed as lost and later returned. "C cannot serve without asking A" above is wrong in that case. | B links itself to each later owner that it sees, and then distrusts A's state. |
+| 12 | A key's retirement dropped the first placement, and the return waited only 1 s for the predecessor. | A node remembers the shard map under which it has seen a placement. |
+| 13 | A competing placement displaced a lost range, which permitted a second loss in the window. | The sequence number is at least `loss_time_s` times 2^32, and a balancer restores the losses that it has seen. |
+| 14 | After a restart, a moved copy kept a credential whose deletion preceded the feed's last 4,096 entries. | A copy that outlasts a start by 30 s is compared with each peer's versions once. |
+
+| Rejected | Reason |
+|---|---|
+| Treat an empty store as one that has lost links | Every new node has one, so each redirected move from it would wait for any dead sibling. The threat model counts an emptied disk as lost. |
+| Infer a lost link at A's restart | If the disk refused everything, A's store equals that of a node that B has just fenced. |
+| Delete B's predecessor when the partition is assigned elsewhere | A takeover in progress would find none, and serve without it if the partition came back. |
+| Sign an empty placement at every `rotate activate` | It closes 12 across restarts, but gives every operator a placement. |
 
 ## What remains
 
-These were found by reading, and have no test.
+Only the first has a test, which is expected to fail. The others were found by reading.
+
+- Fault 11 stays if B is down for the whole placement that names C, and the next one names B. A balancer chooses only a node that has its current placement, so that takes two balancers.
+- Faults 8 and 10 stay if the whole disk is lost, fault 12 after a restart of the returning owner, and fault 13 if two balancers list different losses and both then exit.
+- A suspect node may make a redirected move wait for a dead sibling that never had the partition.
 
 - A balancer lists only a direct predecessor as lost. If a linked node is dead, the takeover waits until its attempts have expired, while four operators serve.
 - Links have no age. After a redirected move, a claimant may wait for a node that served long ago, or import entries that a later owner had confirmed.
-- A link is lost if its row is corrupt at a restart, or a failing disk refused it before one. Fault 2 is then possible.
 - A staged record that a stale source delivers over 20 s after its replacement stays until the copy is used or deleted.
 - Since commit 6e9e6037, the planner subtracts 10% from a copying destination's utilization even if the copy costs less. It can thus fill that node to 90%, which counts as a lag.
-- A node that restarts reads only the last 4,096 entries of each feed for its moved copies. Older deletions take effect when it deletes the copy.
-- If two balancers sign at once and the placement without a lost range wins, that loss no longer counts towards the limit of one per window.
-- If an operator's first placement is signed during `rotate activate`, retiring the key can drop it. Its partitions then return as in an administrator's resharding.

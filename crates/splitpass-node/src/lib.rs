@@ -124,10 +124,11 @@ impl Node {
             tracing::warn!(target: "audit", "the data is another node's, and needs a takeover");
             parameters.store_origin = StoreOrigin::Suspect;
         }
+        let was_store_empty = parameters.store.get_written_position().0 == 0;
         let table_scale = parameters.environment.get_table_scale();
         let node = Arc::new(Self {
             ownership: ownership::State::load(&parameters)?,
-            takeover: takeover::State::load(&parameters)?,
+            takeover: takeover::State::load(&parameters, was_store_empty)?,
             channels: pipeline::Channels::new(table_scale.get_max_login_count()),
             leases: lease::Leases::new(table_scale),
             login: login::State::load(&parameters)?,

@@ -12,6 +12,7 @@ pub(crate) use crate::{
     records::{AuditEvent, StagedEvent},
     repair::read_feeds,
     stored_state::record_owner,
+    takeover::claimants::record_lost_links,
     takeover::lost_votes::delete_proof,
     takeover::new_cluster::{delete_declaration, is_declared_new},
     takeover::succession::{get_claim_epoch, remove_predecessor},

@@ -290,6 +290,7 @@ pub(crate) fn check_position(node: &Node, signed: &SignedPosition) -> bool {
     positions.checkpoint.lock().signed = None;
     // If the store refuses this, the peer keeps the position and the count has the same effect.
     upcalls::delete_declaration(&*node.store).ok();
+    upcalls::record_lost_links(node).ok();
     for partition in iter_partitions(&cluster) {
         let mut guard = node.lock_partition(partition);
         upcalls::remove_predecessor(node, partition).ok();

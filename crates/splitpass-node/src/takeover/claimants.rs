@@ -3,40 +3,63 @@
 //! A predecessor that never served lacks the attempts of its own predecessor, and one that two nodes
 //! have succeeded lacks those of the first. So each node records the siblings that it has succeeded or
 //! been succeeded by since it last served. A claimant follows these links, and imports from every node.
+//! A node that may have lost links names all its siblings.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use splitpass_protocol::cluster::Cluster;
 use splitpass_protocol::encoding::decode;
 use splitpass_protocol::message::Refusal;
-use splitpass_protocol::store::{StoreError, Table, WriteBatch};
+use splitpass_protocol::store::{Store, StoreError, Table, WriteBatch};
 use splitpass_protocol::{NodeId, OperatorIndex, Partition};
 
 use super::import::Source;
 use super::pass::record_reported_claims;
 use super::succession::{self, Predecessor};
 use super::{PeerRequest, PeerResponse, attempts, call};
-use crate::ownership::partitions::DataState;
+use crate::ownership::partitions::{DataState, iter_partitions};
 use crate::ownership::{PartitionRange, SignedClaim, heartbeat};
 use crate::peer::build_variant_error;
 use crate::records::storage::parse_key;
-use crate::{Node, NodeParameters, PeerError};
+use crate::{Node, NodeParameters, PeerError, StoreOrigin};
 
 const ROW_PREFIX: &[u8] = b"recovery/claimants/";
+/// Stands for the links that a store may have lost. No node has the number 0.
+const ANY_SIBLING: NodeId = NodeId(0);
 
 /// This node's links by partition. Each list is a value in [`Table::Metadata`].
-pub(super) struct Claimants(Mutex<BTreeMap<Partition, Vec<NodeId>>>);
+pub(super) struct Claimants(Mutex<Links>);
+
+type Links = BTreeMap<Partition, Vec<NodeId>>;
 
 impl Claimants {
-    pub(super) fn load(parameters: &NodeParameters) -> Result<Self, StoreError> {
+    pub(super) fn load(
+        parameters: &NodeParameters,
+        was_store_empty: bool,
+    ) -> Result<Self, StoreError> {
         let [first_key, last_key] = [0, u16::MAX].map(|it| build_row_key(Partition(it)));
         let rows = parameters.store.scan_remaining(Table::Metadata, &first_key, &last_key)?;
         let links = rows.into_iter().map(|(key, value)| {
             let partition = Partition(u16::from_be_bytes(parse_key(&key[ROW_PREFIX.len()..])?));
             Ok((partition, decode(&value)?))
         });
-        Ok(Self(Mutex::new(links.collect::<Result<_, StoreError>>()?)))
+        let claimants = Self(Mutex::new(links.collect::<Result<_, StoreError>>()?));
+        // An empty store may be a new node's, whose successors must not wait for unrelated siblings.
+        if parameters.store_origin == StoreOrigin::Suspect && !was_store_empty {
+            claimants.record_loss(&*parameters.store, &parameters.cluster)?;
+        }
+        Ok(claimants)
+    }
+
+    /// Links each partition to [`ANY_SIBLING`]. It takes effect in memory even if it fails.
+    fn record_loss(&self, store: &dyn Store, cluster: &Cluster) -> Result<(), StoreError> {
+        let (mut links, mut batch) = (self.0.lock(), WriteBatch::default());
+        for partition in iter_partitions(cluster) {
+            insert_link(&mut links, &mut batch, partition, ANY_SIBLING);
+        }
+        store.write(batch).map(drop)
     }
 
     /// The caller holds the lock of `partition`. It takes effect in memory even if it fails.
@@ -47,11 +70,7 @@ impl Claimants {
         id: NodeId,
     ) -> Result<(), StoreError> {
         let (mut links, mut batch) = (self.0.lock(), WriteBatch::default());
-        let ids = links.entry(partition).or_default();
-        if !ids.contains(&id) {
-            ids.push(id);
-        }
-        batch.put(Table::Metadata, &build_row_key(partition), ids);
+        insert_link(&mut links, &mut batch, partition, id);
         node.store.write(batch).map(drop)
     }
 
@@ -69,6 +88,15 @@ impl Claimants {
         self.0.lock().get(&partition).cloned().unwrap_or_default()
     }
 
+    /// As [`Self::list_links`], with all nodes of the operator in place of [`ANY_SIBLING`].
+    fn resolve_links(&self, node: &Node, partition: Partition) -> Vec<NodeId> {
+        let ids = self.list_links(partition);
+        if !ids.contains(&ANY_SIBLING) {
+            return ids;
+        }
+        node.get_cluster().get_operator(node.operator).iter_nodes().map(|it| it.id).collect()
+    }
+
     /// Must follow the completion of `partition`, under the same lock.
     pub(super) fn remove_links(&self, node: &Node, partition: Partition) -> Result<(), StoreError> {
         if self.0.lock().remove(&partition).is_none() {
@@ -78,6 +106,11 @@ impl Claimants {
         batch.delete(Table::Metadata, &build_row_key(partition));
         node.store.write(batch).map(drop)
     }
+}
+
+/// Notes that a rollback of the store may have lost links.
+pub(crate) fn record_lost_links(node: &Node) -> Result<(), StoreError> {
+    node.takeover.claimants.record_loss(&*node.store, &node.get_cluster())
 }
 
 /// Fences each node that `predecessor` is linked to, directly or not, and imports its attempts. Fails
@@ -90,13 +123,14 @@ pub(super) async fn import_linked_attempts(
     let (cluster, first_source) = (node.get_cluster(), predecessor.build_source(node, partition));
     let has_required_nodes = succession::get_required_predecessor(node, partition).is_some();
     let timeout = succession::select_timeout(node, partition);
-    let (mut pending_ids, mut visited_ids) = (vec![first_source.address.id], BTreeSet::new());
+    let (mut pending_ids, mut visited_ids) =
+        (vec![node.id, first_source.address.id], BTreeSet::new());
     while let Some(id) = pending_ids.pop() {
         let address = cluster.get_operator(node.operator).get_node(id);
         let Some(address) = address.filter(|_| visited_ids.insert(id)) else { continue };
         let is_required = has_required_nodes && succession::is_required(node, partition, id);
         if id == node.id {
-            pending_ids.extend(node.takeover.claimants.list_links(partition));
+            pending_ids.extend(node.takeover.claimants.resolve_links(node, partition));
         } else if is_required || node.is_reachable(node.operator, id) {
             let import = async {
                 let request =
@@ -135,7 +169,10 @@ pub(super) async fn export_claimants(
     record_successor(node, sender, partition, signed).await?;
     let guard = node.lock_partition(partition);
     let claims = Box::new(guard.get_row().claims.clone());
-    Ok(PeerResponse::Claimants { ids: node.takeover.claimants.list_links(partition), claims })
+    Ok(PeerResponse::Claimants {
+        ids: node.takeover.claimants.resolve_links(node, partition),
+        claims,
+    })
 }
 
 /// Records the claim `signed` of a sibling, and a link to it unless this node serves a later epoch.
@@ -152,15 +189,26 @@ pub(super) async fn record_successor(
     }
     let id = signed.claim.node;
     heartbeat::record_relayed_claims(node, &[signed])?;
-    // A node whose disk fails must still be able to give its partitions up.
-    {
+    let result = {
         let guard = node.lock_partition(partition);
-        if guard.get_row().data != DataState::Complete {
-            node.takeover.claimants.add_link(node, partition, id).ok();
+        match guard.get_row().data {
+            DataState::Complete => Ok(()),
+            _ => node.takeover.claimants.add_link(node, partition, id),
         }
+    };
+    match result.and(node.store.flush().await) {
+        Err(error) if succession::is_awaited(node, partition, node.id) => Err(error.into()),
+        // An administrator must be able to replace a node whose disk fails.
+        _ => Ok(()),
     }
-    node.store.flush().await.ok();
-    Ok(())
+}
+
+fn insert_link(links: &mut Links, batch: &mut WriteBatch, partition: Partition, id: NodeId) {
+    let ids = links.entry(partition).or_default();
+    if !ids.contains(&id) {
+        ids.push(id);
+    }
+    batch.put(Table::Metadata, &build_row_key(partition), ids);
 }
 
 fn build_row_key(partition: Partition) -> Vec<u8> {

@@ -5,7 +5,7 @@
 mod approval_copies;
 mod approval_repair;
 mod attempts;
-mod claimants;
+pub(crate) mod claimants;
 mod damage;
 mod fence;
 mod import;
@@ -69,7 +69,10 @@ pub(super) struct State {
 }
 
 impl State {
-    pub(super) fn load(parameters: &NodeParameters) -> Result<Self, StoreError> {
+    pub(super) fn load(
+        parameters: &NodeParameters,
+        was_store_empty: bool,
+    ) -> Result<Self, StoreError> {
         if parameters.store_origin == StoreOrigin::Suspect {
             new_cluster::delete_declaration(&*parameters.store)?;
             lost_votes::delete_proof(&*parameters.store)?;
@@ -80,7 +83,7 @@ impl State {
             approval_copies: approval_copies::CopyIndex::default(),
             attempt_copies: attempts::Copies::default(),
             predecessors: succession::Predecessors::load(parameters)?,
-            claimants: claimants::Claimants::load(parameters)?,
+            claimants: claimants::Claimants::load(parameters, was_store_empty)?,
             detection_times: damage::DetectionTimes::default(),
             staging: staging::Staging::default(),
             process_nonce: parameters.environment.generate_bytes(),
@@ -160,6 +163,8 @@ async fn run_maintenance(node: Arc<Node>) {
         if position::is_checkpoint_due(&node) {
             spawn_exclusive(&node, |state| &state.is_storing, position::write_checkpoint);
         }
+        node.takeover.predecessors.track_placement(node.get_cluster().get_operator(node.operator));
+        node.takeover.predecessors.link_later_owners(&node);
         if staging::update_entries(&node) {
             spawn_exclusive(&node, |state| &state.is_staging, staging::run_pass);
         }

@@ -59,6 +59,7 @@ pub(super) async fn start_unused_partitions(node: &Node) -> Result<(), StoreErro
         // A heartbeat may have disproved the declaration while the peers answered.
         if is_unused && is_declared_new(node)? && guard.get_epochs().get(node.operator) == 0 {
             guard.set_data_state(DataState::Complete)?;
+            node.takeover.claimants.remove_links(node, partition)?;
         }
     }
     if unconfirmed_count > 0 {

@@ -3,7 +3,7 @@
 //! Only the predecessor has the operator's approvals and its count of tickets. It also has everything
 //! else that the operator acknowledged, so it replaces the third source if too few peers serve. Both
 //! hold only if no node has served since it did, which the two stores record. A suspect or rolled-back store
-//! forgets it.
+//! takes only the predecessor's attempts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,11 +11,11 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use splitpass_protocol::cluster::{Cluster, NodeAddress};
+use splitpass_protocol::cluster::{Cluster, NodeAddress, Operator, Placement};
 use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::message::Refusal;
-use splitpass_protocol::store::{StoreError, Table, WriteBatch};
-use splitpass_protocol::{AccountId, NodeId, OperatorIndex, Partition, Timestamp};
+use splitpass_protocol::store::{Store, StoreError, Table, WriteBatch};
+use splitpass_protocol::{AccountId, Epochs, NodeId, OperatorIndex, Partition, Timestamp};
 
 use super::import::Source;
 use super::messages::{ExportedApproval, OperatorState};
@@ -37,6 +37,8 @@ const MAX_PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(64);
 const MAX_FENCE_DELAY: Duration = Duration::from_secs(300);
 /// The most approvals, and the most tickets, in one response: about 3.5 MB together.
 const MAX_ROW_COUNT: usize = 16_384;
+/// No node has served under it, so a predecessor with this epoch gives only attempts and links.
+const UNKNOWN_EPOCH: u32 = Epochs::EXCLUDED;
 const ROW_PREFIX: &[u8] = b"recovery/predecessor/";
 
 #[derive(Default)]
@@ -47,6 +49,8 @@ pub(super) struct Predecessors {
     silent_nodes: Mutex<BTreeSet<NodeId>>,
     /// The partitions whose takeover lacks only the required predecessor's state.
     waits: Mutex<BTreeMap<Partition, Wait>>,
+    /// The version of the last shard map under which this process has seen a placement.
+    placement_base: Mutex<Option<u64>>,
 }
 
 /// A restart begins it again.
@@ -63,7 +67,7 @@ struct Wait {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct Predecessor {
     address: NodeAddress,
-    /// The operator's highest epoch before this store first claimed the partition.
+    /// The operator's highest epoch before this store first claimed the partition, or [`UNKNOWN_EPOCH`].
     epoch: u32,
     /// This store's latest claim. It has signed every claim after `epoch`.
     pub(super) claim: SignedClaim,
@@ -72,15 +76,20 @@ pub(super) struct Predecessor {
 impl Predecessors {
     pub(super) fn load(parameters: &NodeParameters) -> Result<Self, StoreError> {
         let [first_key, last_key] = [0, u16::MAX].map(|it| build_row_key(Partition(it)));
-        if parameters.store_origin == StoreOrigin::Suspect {
-            parameters.store.delete_range(Table::Metadata, &first_key, &last_key)?;
-        }
         let predecessors = Self::default();
         for (key, value) in
             parameters.store.scan_remaining(Table::Metadata, &first_key, &last_key)?
         {
             let partition = Partition(u16::from_be_bytes(parse_key(&key[ROW_PREFIX.len()..])?));
-            predecessors.by_partition.lock().insert(partition, decode(&value)?);
+            let mut predecessor: Predecessor = decode(&value)?;
+            if parameters.store_origin == StoreOrigin::Suspect {
+                predecessor.epoch = UNKNOWN_EPOCH;
+                predecessor.write_row(&*parameters.store, partition)?;
+            }
+            // The store may be an image of another node's.
+            if predecessor.claim.claim.node == parameters.id {
+                predecessors.by_partition.lock().insert(partition, predecessor);
+            }
         }
         Ok(predecessors)
     }
@@ -101,16 +110,52 @@ impl Predecessors {
             predecessors.get(&partition).filter(|it| Some(&it.claim) == last_claim).cloned();
         let epoch = guard.get_epochs().get(node.operator);
         let predecessor = (earlier.map(|earlier| (earlier.address, earlier.epoch)))
-            .or_else(|| (holder.id != node.id).then(|| (holder.clone(), epoch)));
+            .or_else(|| (holder.id != node.id).then(|| (holder.clone(), epoch)))
+            .or_else(|| {
+                Some((find_linked_node(node, &cluster, partition)?.clone(), UNKNOWN_EPOCH))
+            });
         if let Some((address, epoch)) = predecessor {
             node.takeover.claimants.add_link(node, partition, address.id)?;
-            let (predecessor, mut batch) =
-                (Predecessor { address, epoch, claim: signed.clone() }, WriteBatch::default());
-            batch.put(Table::Metadata, &build_row_key(partition), &predecessor);
-            node.store.write(batch)?;
+            let predecessor = Predecessor { address, epoch, claim: signed.clone() };
+            predecessor.write_row(&*node.store, partition)?;
             predecessors.insert(partition, predecessor);
         }
         guard.record_claim(signed)
+    }
+
+    /// Links each unfinished claim to the partition's new owner, which may serve under a claim that this
+    /// one hides. The predecessor does not know that owner if a placement lists it as lost.
+    pub(super) fn link_later_owners(&self, node: &Node) {
+        let cluster = node.get_cluster();
+        let partitions = Vec::from_iter(self.by_partition.lock().keys().copied());
+        for partition in partitions {
+            let owner = cluster.get_owner(node.operator, partition).id;
+            let guard = node.lock_partition(partition);
+            let last_claim = guard.get_row().claims[node.operator.to_offset()].as_ref();
+            let mut predecessors = self.by_partition.lock();
+            if let Some(predecessor) = predecessors.get_mut(&partition)
+                && last_claim == Some(&predecessor.claim)
+                && ![node.id, predecessor.address.id].contains(&owner)
+                && (predecessor.epoch != UNKNOWN_EPOCH
+                    || !node.takeover.claimants.list_links(partition).contains(&owner))
+            {
+                predecessor.epoch = UNKNOWN_EPOCH;
+                // Both take effect in memory even if the store refuses them.
+                node.takeover.claimants.add_link(node, partition, owner).ok();
+                predecessor.write_row(&*node.store, partition).ok();
+            }
+        }
+    }
+
+    /// Returns the operator's placement. If a key's retirement has dropped it, returns an empty one,
+    /// because the partitions then return without an administrator's resharding.
+    pub(super) fn track_placement(&self, entry: &Operator) -> Option<Placement> {
+        let (placement, base) = (entry.get_placement(), Some(entry.get_shard_map_version()));
+        let mut placement_base = self.placement_base.lock();
+        if placement.is_some() {
+            *placement_base = base;
+        }
+        placement.or_else(|| (*placement_base == base).then(Placement::default))
     }
 
     /// Returns `None` once another claim has followed this store's.
@@ -136,9 +181,22 @@ impl Predecessors {
     }
 }
 
+/// Returns a sibling that this node has succeeded without serving since, if a placement exists. A store
+/// that has lost its predecessor's row finds the attempts through that node's links and its own.
+fn find_linked_node<'a>(
+    node: &Node,
+    cluster: &'a Cluster,
+    partition: Partition,
+) -> Option<&'a NodeAddress> {
+    let ids = node.takeover.claimants.list_links(partition);
+    let id = ids.into_iter().find(|id| is_required(node, partition, *id))?;
+    cluster.get_operator(node.operator).get_node(id)
+}
+
 /// Returns the epoch of the claim that the predecessor of `partition` could complete.
 pub(crate) fn get_claim_epoch(node: &Node, partition: Partition) -> Option<u32> {
-    Some(node.takeover.predecessors.get_predecessor(node, partition)?.claim.claim.epoch)
+    let predecessor = node.takeover.predecessors.get_predecessor(node, partition)?;
+    (predecessor.epoch != UNKNOWN_EPOCH).then_some(predecessor.claim.claim.epoch)
 }
 
 /// Returns the node from which this one takes `partition` over. After a rebuild that is this one.
@@ -165,10 +223,17 @@ pub(super) fn get_required_predecessor(node: &Node, partition: Partition) -> Opt
 
 /// Returns whether a placement forbids a takeover of `partition` without the previous owner `id`.
 pub(super) fn is_required(node: &Node, partition: Partition, id: NodeId) -> bool {
+    id != node.id && is_awaited(node, partition, id)
+}
+
+/// Returns whether a placement makes the successors of node `id` in `partition` wait for it.
+pub(super) fn is_awaited(node: &Node, partition: Partition, id: NodeId) -> bool {
     let cluster = node.get_cluster();
     let entry = cluster.get_operator(node.operator);
-    entry.get_placement().is_some_and(|it| it.get_lost_node(partition) != Some(id))
-        && id != node.id
+    node.takeover
+        .predecessors
+        .track_placement(entry)
+        .is_some_and(|it| it.get_lost_node(partition) != Some(id))
         && entry.get_node(id).is_some()
 }
 
@@ -192,6 +257,12 @@ pub(crate) fn remove_predecessor(node: &Node, partition: Partition) -> Result<()
 }
 
 impl Predecessor {
+    fn write_row(&self, store: &dyn Store, partition: Partition) -> Result<(), StoreError> {
+        let mut batch = WriteBatch::default();
+        batch.put(Table::Metadata, &build_row_key(partition), self);
+        store.write(batch).map(drop)
+    }
+
     /// Fences the predecessor, and returns what only it has. Fails unless it was the last to serve
     /// `partition` and has kept its data since.
     pub(super) async fn fetch_operator_state(

@@ -2,6 +2,8 @@
 //!
 //! Only operator 1 sees these guesses, as if two liars had evaluated them too.
 
+mod lost_links;
+
 use rand::RngExt as _;
 use splitpass_protocol::cluster::{Placement, ShardRange};
 use splitpass_sim::NetworkConditions;
@@ -46,8 +48,16 @@ impl Fixture {
     }
 
     fn publish_move(&self, id: u16) {
-        let range = ShardRange { first: PARTITION, last: PARTITION, node: NodeId(id) };
-        let placement = Placement { moved_ranges: vec![range], ..Placement::default() };
+        self.publish_placement(id, None);
+    }
+
+    fn publish_placement(&self, owner_id: u16, lost_id: Option<u16>) {
+        let build_range = |id| ShardRange { first: PARTITION, last: PARTITION, node: NodeId(id) };
+        let placement = Placement {
+            moved_ranges: vec![build_range(owner_id)],
+            lost_ranges: Vec::from_iter(lost_id.map(build_range)),
+            loss_time_s: 0,
+        };
         let keys = self.simulation.get_keys(get_name(1).operator);
         let cluster = self.simulation.get_cluster().set_placement(&keys, &placement);
         self.simulation.publish_cluster(cluster.expect("the placement is valid"));
@@ -261,6 +271,30 @@ fn move_to_a_node_with_an_unannounced_claim_frees_no_guess() {
             assert_eq!(fixture.count_freed_guesses().await, 0, "{claim_duration:?}");
         });
     }
+}
+
+/// The documents of the rotation lack the placement, so no active key signs it again.
+#[test]
+fn return_after_a_retirement_has_dropped_the_placement_frees_no_guess() {
+    let fixture = Fixture::new();
+    let simulation = &fixture.simulation;
+    simulation.block_on(async {
+        let rotation = simulation.prepare_rotation(get_name(1).operator);
+        fixture.publish_move(2);
+        fixture.wait_until_served_by(2, MINUTE).await;
+        fixture.exhaust_guesses().await;
+        drop_peer_requests(simulation, |_, receiver, request| {
+            receiver == NodeName::new(1, 2)
+                && matches!(request, PeerRequest::Takeover(it) if is_export(it) || is_state_request(it))
+        });
+        rotation.into_iter().for_each(|it| simulation.publish_cluster(it));
+        let cluster = simulation.get_node(get_name(1)).get_cluster();
+        assert_eq!(cluster.get_operator(get_name(1).operator).get_placement(), None);
+        simulation.sleep(MINUTE).await;
+        simulation.network.clear_interceptor();
+        fixture.wait_until_served_by(1, 3 * MINUTE).await;
+        assert_eq!(fixture.count_freed_guesses().await, 0);
+    });
 }
 
 #[test]
