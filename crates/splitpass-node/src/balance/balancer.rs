@@ -9,6 +9,7 @@ use splitpass_protocol::cluster::{
 };
 use splitpass_protocol::{NodeId, OperatorIndex, Partition};
 
+use super::losses::KnownLosses;
 use super::{Move, MoveSurvey, NodeReport, Obstacle, Plan, Policy, Reason, plan_moves};
 
 /// The pause between two rounds.
@@ -55,14 +56,15 @@ pub struct Balancer {
     /// Since when each node has failed to answer in every round in which another node has answered.
     silence_starts: BTreeMap<NodeId, Duration>,
     own_silence: Duration,
+    losses: KnownLosses,
 }
 
 impl Balancer {
     /// `cluster` only has to list one of the operator's running nodes.
     pub fn new(cluster: Cluster, operator: OperatorIndex, policy: Policy) -> Self {
         let own_silence = Duration::from_secs(policy.silence_s.into());
-        let (reports, silence_starts) = Default::default();
-        Self { operator, policy, cluster, reports, silence_starts, own_silence }
+        let (reports, silence_starts, losses) = Default::default();
+        Self { operator, policy, cluster, reports, silence_starts, own_silence, losses }
     }
 
     /// Makes it take the caller's word that a silent node has been so for [`Policy::silence_s`].
@@ -96,6 +98,7 @@ impl Balancer {
         self.silence_starts = (silent_nodes.filter(|_| !answering_nodes.is_empty()))
             .map(|id| (id, self.silence_starts.get(&id).copied().unwrap_or(now)))
             .collect();
+        self.losses.record_placement(self.cluster.get_operator(self.operator));
         if !self.follow_nodes(administrator).await {
             return Plan::build_unsettled();
         }
@@ -104,6 +107,9 @@ impl Balancer {
             self.silence_starts.iter().filter(|it| is_dead(it.1)).map(|it| *it.0).collect();
         let mut plan =
             plan_moves(&self.cluster, self.operator, &self.reports, &dead_nodes, &self.policy);
+        let entry = self.cluster.get_operator(self.operator);
+        self.losses.record_placement(entry);
+        self.losses.restore_losses(&self.cluster, entry, &mut plan);
 
         let intended_moves = plan.stagings.iter().map(|it| &it.intended_move);
         let all_moves = Vec::from_iter(plan.moves.iter().chain(intended_moves).cloned());

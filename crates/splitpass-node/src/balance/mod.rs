@@ -5,6 +5,7 @@
 //! placement. It stores nothing.
 
 mod balancer;
+mod losses;
 mod monitor;
 mod plan;
 mod planner;

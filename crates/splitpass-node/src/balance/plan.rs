@@ -46,6 +46,8 @@ pub struct Plan {
     pub(super) max_time_s: u32,
     /// Whether a partition that the placement lists as lost has yet to be taken over.
     pub(super) has_pending_loss: bool,
+    /// The unexpired losses that a competing placement has displaced.
+    pub(super) displaced_losses: BTreeMap<Partition, NodeId>,
 }
 
 /// Some partitions' change of owner.
@@ -122,6 +124,11 @@ impl Plan {
         Self { is_unsettled: true, ..Self::default() }
     }
 
+    pub(super) fn has_loss_expired(&self, cluster: &Cluster, loss_time_s: u32) -> bool {
+        let lifetime_s = cluster.get_settings().get_attempt_lifetime().as_secs();
+        u64::from(self.min_time_s) > u64::from(loss_time_s) + u64::from(LOSS_RENEWAL_S) + lifetime_s
+    }
+
     /// Returns whether it neither moves nor stages a partition.
     pub fn is_empty(&self) -> bool {
         self.moves.is_empty() && self.stagings.is_empty()
@@ -133,13 +140,12 @@ impl Plan {
         let current = get_unexpired_placement(cluster, entry, self);
         let is_renewal_due = self.has_pending_loss
             && self.max_time_s >= current.loss_time_s.saturating_add(LOSS_RENEWAL_S);
-        if self.moves.is_empty() && !is_renewal_due {
+        if self.moves.is_empty() && !is_renewal_due && self.displaced_losses.is_empty() {
             return None;
         }
         let mut owners: Vec<_> = entry.get_shard_map().iter_owners().collect();
-        let mut lost_nodes: BTreeMap<_, _> = (current.lost_ranges.iter())
-            .flat_map(|range| range.iter_partitions().map(|it| (it, range.node)))
-            .collect();
+        let mut lost_nodes = self.displaced_losses.clone();
+        lost_nodes.extend(iter_lost_nodes(&current));
         for Move { reason, source, destination, partitions } in &self.moves {
             partitions.iter().for_each(|it| owners[usize::from(it.0)] = *destination);
             if *reason == Reason::Dead {
@@ -149,8 +155,9 @@ impl Plan {
         let moved = std::iter::zip(owners, entry.get_base_shard_map().iter_owners())
             .zip((0..=u16::MAX).map(Partition))
             .filter_map(|((owner, base_owner), it)| (owner != base_owner).then_some((it, owner)));
-        let has_loss =
-            self.has_pending_loss || self.moves.iter().any(|it| it.reason == Reason::Dead);
+        let has_loss = self.has_pending_loss
+            || !self.displaced_losses.is_empty()
+            || self.moves.iter().any(|it| it.reason == Reason::Dead);
         Some(Placement {
             moved_ranges: build_ranges(moved),
             lost_ranges: build_ranges(lost_nodes),
@@ -200,12 +207,17 @@ pub(super) fn get_unexpired_placement(
     plan: &Plan,
 ) -> Placement {
     let mut placement = entry.get_placement().unwrap_or_default();
-    let lifetime_s = cluster.get_settings().get_attempt_lifetime().as_secs();
-    let expiry_s = u64::from(placement.loss_time_s) + u64::from(LOSS_RENEWAL_S) + lifetime_s;
-    if !plan.has_pending_loss && u64::from(plan.min_time_s) > expiry_s {
+    if !plan.has_pending_loss && plan.has_loss_expired(cluster, placement.loss_time_s) {
         placement.lost_ranges.clear();
     }
     placement
+}
+
+pub(super) fn iter_lost_nodes(placement: &Placement) -> impl Iterator<Item = (Partition, NodeId)> {
+    placement
+        .lost_ranges
+        .iter()
+        .flat_map(|range| range.iter_partitions().map(|it| (it, range.node)))
 }
 
 fn build_ranges(owners: impl IntoIterator<Item = (Partition, NodeId)>) -> Vec<ShardRange> {

@@ -124,6 +124,8 @@ impl Cluster {
         keys.validate(self)?;
         let (operator, entry) = (keys.get_operator(), self.get_operator(keys.get_operator()));
         let sequence_number = entry.get_placement_number().map_or(1, |it| it.saturating_add(1));
+        // A concurrent balancer's later moves must not displace a loss, which could then be repeated.
+        let sequence_number = sequence_number.max(u64::from(placement.loss_time_s) << u32::BITS);
         let header = [
             &PREDECESSOR_PREFIX[..],
             &(entry.get_shard_map_version() as u32).to_be_bytes(),

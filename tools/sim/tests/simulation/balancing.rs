@@ -1,6 +1,8 @@
 //! Balancers with their default policy, beside slow and dead nodes.
 #![allow(clippy::unwrap_used)]
 
+mod losses;
+
 use std::sync::Arc;
 use std::time::Duration;
 
