@@ -115,7 +115,7 @@ impl Peer {
             large_parts.rotate_left(first_index);
             ranges.append(&mut large_parts);
             self.copy_all_records(&empty_parts).await?;
-            self.copy_superseding_records(&differing_parts).await?;
+            self.copy_superseding_records(&differing_parts, Source::Bulk).await?;
         }
         Ok(())
     }
@@ -128,7 +128,7 @@ impl Peer {
         source: Source,
     ) -> Result<(), PeerError> {
         for listed in listed.chunks(MAX_RECORDS_PER_MESSAGE) {
-            let missing = self.find_missing_records(listed)?;
+            let missing = self.find_missing_records(listed, source)?;
             let mut accounts: Vec<_> = missing.iter().map(|(account, _)| *account).collect();
             accounts.sort_unstable();
             accounts.dedup();
@@ -147,20 +147,25 @@ impl Peer {
                 }
                 _ => return Err(build_invalid_response("the requested records")),
             }
-            if !self.find_missing_records(&missing)?.is_empty() {
+            if !self.find_missing_records(&missing, source)?.is_empty() {
                 return Err(build_invalid_response("records at the listed versions"));
             }
         }
         Ok(())
     }
 
+    /// For [`Source::Replacement`], it leaves out the accounts that have no stored record.
     fn find_missing_records(
         &self,
         listed: &[(AccountId, RecordVersion)],
+        source: Source,
     ) -> Result<Vec<(AccountId, RecordVersion)>, Refusal> {
         let mut missing = Vec::new();
         for (account, version) in listed {
-            if version.supersedes(read_version(&self.node, account)?.as_ref()) {
+            let stored = read_version(&self.node, account)?;
+            if version.supersedes(stored.as_ref())
+                && (stored.is_some() || source != Source::Replacement)
+            {
                 missing.push((*account, *version));
             }
         }
@@ -199,7 +204,11 @@ impl Peer {
         Ok((records, is_complete))
     }
 
-    async fn copy_superseding_records(&self, ranges: &[BucketRange]) -> Result<(), PeerError> {
+    pub(super) async fn copy_superseding_records(
+        &self,
+        ranges: &[BucketRange],
+        source: Source,
+    ) -> Result<(), PeerError> {
         let (mut after, mut is_complete) = (None, ranges.is_empty());
         while !is_complete {
             let request = PeerRequest::ListVersions { ranges: ranges.to_vec(), after };
@@ -210,7 +219,7 @@ impl Peer {
             };
             let entries = versions.iter().map(|(account, it)| (*account, it.supersedes(None)));
             check_page(ranges, after, entries, is_last_page, MAX_VERSIONS_PER_MESSAGE)?;
-            self.fetch_listed_records(&versions, Source::Bulk).await?;
+            self.fetch_listed_records(&versions, source).await?;
             (after, is_complete) = (versions.last().map(|(account, _)| *account), is_last_page);
         }
         Ok(())

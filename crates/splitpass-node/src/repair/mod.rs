@@ -235,6 +235,11 @@ impl Node {
 
 pub(super) fn spawn_tasks(node: &Arc<Node>) {
     node.environment.spawn(Box::pin(follower::follow_peers(Arc::clone(node))));
+    let partitions = list_unserved_partitions(node);
+    if !partitions.is_empty() {
+        let comparison = unserved::compare_inherited_copies(Arc::clone(node), partitions);
+        node.environment.spawn(Box::pin(comparison));
+    }
 }
 
 fn read_records(reader: &mut impl std::io::Read) -> std::io::Result<Vec<Record>> {

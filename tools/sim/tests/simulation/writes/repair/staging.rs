@@ -236,6 +236,25 @@ fn a_copy_that_awaits_its_deletion_loses_a_deleted_credential_and_gains_no_recor
     assert_eq!(row, Ok(None));
 }
 
+/// The new owner is down, so the copy stays.
+#[test]
+fn a_moved_copy_loses_a_credential_that_was_deleted_during_its_nodes_downtime() {
+    let (fixture, records) = start_cluster(4200);
+    drop_peer_requests(&fixture, |sender, receiver, request| {
+        (sender, receiver) == (get_name(5), NodeName::new(5, 2))
+            && matches!(request, PeerRequest::Takeover(takeover::PeerRequest::Probe(..)))
+    });
+    publish_move(&fixture);
+    wait_until(&fixture, 60 * SECOND, || is_moved(&fixture));
+    fixture.crash(get_name(5));
+    fixture.crash(NodeName::new(5, 2));
+    // One page of a feed has 4,096 entries.
+    announce_deletions(&fixture, &[1, 2, 3, 4], &records[..4100]);
+    fixture.start(get_name(5));
+    wait_until(&fixture, 60 * SECOND, || !has_credential(&fixture, 1, &records[0]));
+    assert!(has_credential(&fixture, 1, &records[4100]));
+}
+
 #[test]
 fn a_slow_deletion_does_not_delay_the_repair_of_a_corrupt_row() {
     let (fixture, _) = start_cluster(16_000);
