@@ -29,5 +29,14 @@ The login service's choice has no test, and the overload with real processes was
 
 **What stays.** Session checks beyond that tenth get only the capacity that logins leave, and anyone can send requests that count as checks. A client whose checks all take over 1 s begins four a second for each set of nodes.
 
-**Open, from a second model's reading.** A forged token with an unknown key epoch frees its slot and is then repeated for 10 s, about 18 rounds; at most three further rounds would bound that. A replay of a finished login
-starts a check outside the window before its challenge is found to be used; one such check per nonce would bound that. If the first relay fails while the hedge's response is held, the client still waits for a fifth of its timeout.
+**Two amplifications, from a second model's reading.** Both were reproduced in the simulator.
+
+| Case | Before | After | Rule |
+|---|---|---|---|
+| A forged token with an unknown key epoch | 17 requests to one operator in 10 s | At most 4 | A check ends after three rounds in which three operators answer `NotReady`, unless an adopted or provisional `cluster.json` verifies the token. |
+| 20 replays of a finished login, with replies that take 700 ms | 20 checks on new channels | 1 | A verifier repeats one check per attempt and timeout. The others stay in the window. |
+
+A bound on all `NotReady` rounds would have failed valid checks while nodes start. The result stays `unavailable`, because the key may be genuine and newer than the client's document.
+The second limit is in the verifier and not in the client, because the login service checks one login several times. Reading the store before the check would have cost every login a round trip.
+
+**Open.** WebAssembly has neither bound: with both, and the repeated claims, the npm package had 418,988 bytes against its limit of 418,600. If the first relay fails while the hedge's response is held, the client still waits for a fifth of its timeout.

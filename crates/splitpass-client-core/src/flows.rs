@@ -6,8 +6,8 @@ use crate::code_backup::Backups;
 use crate::device::Device;
 use crate::exchange::Exchange;
 use crate::key_transfer::KeyAction;
-use crate::operation::Operation;
-use crate::quorum::collect_votes;
+use crate::operation::{Failure, Operation};
+use crate::quorum::collect_votes_with;
 use crate::session_login::create_session;
 use crate::write::Authority;
 use crate::{
@@ -17,17 +17,19 @@ use crate::{
 use futures::future::join;
 use splitpass_protocol::account::{WriteKind, WriteValue};
 use splitpass_protocol::account_key::KeyAccess;
-use splitpass_protocol::cluster::Cluster;
+use splitpass_protocol::cluster::{Cluster, KeyPolicy};
 use splitpass_protocol::encoding::encode;
 use splitpass_protocol::message::{Refusal, Request, Response};
 use splitpass_protocol::statement::{Certified, SessionClaims};
 use splitpass_protocol::ticket::{Action, TicketError};
-use splitpass_protocol::{AccountId, THRESHOLD};
+use splitpass_protocol::{AccountId, OPERATOR_COUNT, THRESHOLD};
 use std::sync::Arc;
 use std::time::Duration;
 
 /// Long enough for a TLS handshake and a request on a slow mobile network.
 const PRECONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// The rounds of a session check that three operators refuse, if no known key verifies its token.
+const MAX_UNKNOWN_KEY_ROUND_COUNT: u32 = 3;
 
 impl Client {
     /// Fetches the operators' `cluster.json` and adopts the updates that three of them hold.
@@ -247,12 +249,19 @@ impl Client {
     /// As [`Self::check_session`], for a verified login that waits for the answer.
     ///
     /// Session checks yield to logins in an overload. So a late one is repeated on new channels and outside
-    /// the client's window, which gives it the rank of a login.
+    /// the client's window, which gives it the rank of a login, unless `may_hedge` then returns `false`.
     #[doc(hidden)]
     #[cfg(not(target_arch = "wasm32"))]
-    pub async fn check_login(&self, token: &Certified<SessionClaims>) -> Result<bool, ClientError> {
+    pub async fn check_login(
+        &self,
+        token: &Certified<SessionClaims>,
+        may_hedge: impl FnOnce() -> bool,
+    ) -> Result<bool, ClientError> {
         let hedge = async {
             self.get_platform().sleep(crate::delivery::timers::HEDGE_DELAY).await;
+            if !may_hedge() {
+                return std::future::pending().await;
+            }
             Box::pin(self.ask_about_session(token, false)).await
         };
         let (check, hedge) = (std::pin::pin!(self.check_session(token)), std::pin::pin!(hedge));
@@ -265,6 +274,7 @@ impl Client {
     pub fn check_login(
         &self,
         token: &Certified<SessionClaims>,
+        _may_hedge: impl FnOnce() -> bool,
     ) -> impl Future<Output = Result<bool, ClientError>> {
         self.ask_about_session(token, false)
     }
@@ -284,10 +294,30 @@ impl Client {
             Response::CheckSession { is_current, epochs } => Some((*is_current, *epochs)),
             _ => None,
         };
+        // Operators answer a key epoch that they do not know with `NotReady`, even if it is forged.
+        // WebAssembly retries until the timeout, because of the npm package's size limit.
+        let mut refusal_count = 0;
+        let should_retry = |exchange: &Exchange| {
+            if cfg!(target_arch = "wasm32") {
+                return true;
+            }
+            let is_not_ready = |it: &_| matches!(it, Failure::Refused(Refusal::NotReady(_)));
+            refusal_count += u32::from(exchange.list_failed(is_not_ready).count() >= THRESHOLD);
+            let verify = |it: Arc<Cluster>| it.verify_quorum(token, KeyPolicy::Historical);
+            refusal_count < MAX_UNKNOWN_KEY_ROUND_COUNT
+                || self.verify_with_provisional_keys(verify).is_ok()
+        };
         let result = match is_pooled {
             #[cfg(not(target_arch = "wasm32"))]
-            true => crate::quorum_cache::collect_votes(&mut exchange, &request, read_vote).await,
-            _ => collect_votes(&mut exchange, &request, read_vote).await,
+            true => {
+                crate::quorum_cache::collect_votes(&mut exchange, &request, read_vote, should_retry)
+                    .await
+            }
+            _ => {
+                let votes = &mut [None; OPERATOR_COUNT];
+                collect_votes_with(&mut exchange, &request, read_vote, &[], votes, should_retry)
+                    .await
+            }
         };
         let result = result.ok_or_else(|| {
             match exchange.list_refused(Refusal::InvalidProof).count() >= THRESHOLD {

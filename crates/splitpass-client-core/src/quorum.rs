@@ -114,17 +114,18 @@ pub(super) fn collect_votes_until<V: Copy + PartialEq>(
     final_refusals: &[Refusal],
     votes: &mut Votes<V>,
 ) -> impl Future<Output = Option<V>> {
-    collect_votes_with(exchange, request, read_vote, final_refusals, votes, |_| {})
+    collect_votes_with(exchange, request, read_vote, final_refusals, votes, |_| true)
 }
 
-/// As [`collect_votes_until`], and calls `handle_stall` after each round without an agreement.
+/// As [`collect_votes_until`], and calls `handle_stall` after each round without an agreement. It
+/// gives up if that returns `false`.
 pub(super) async fn collect_votes_with<V: Copy + PartialEq>(
     exchange: &mut Exchange,
     request: &Request,
     read_vote: impl Fn(&Response) -> Option<(V, Epochs)>,
     final_refusals: &[Refusal],
     votes: &mut Votes<V>,
-    handle_stall: impl Fn(&Exchange),
+    mut handle_stall: impl FnMut(&Exchange) -> bool,
 ) -> Option<V> {
     let mut event = Event::Retry;
     loop {
@@ -142,11 +143,10 @@ pub(super) async fn collect_votes_with<V: Copy + PartialEq>(
             }
             Event::Reply(_) => {}
             Event::Stall => {
-                handle_stall(exchange);
                 let refusing = exchange.list_failed(|failure| {
                     failure.is_permanent() || matches!(failure, Failure::Refused(it) if *it == Refusal::InvalidProof || final_refusals.contains(it))
                 });
-                if !exchange.operation.has_quorum_without(refusing) {
+                if !handle_stall(exchange) || !exchange.operation.has_quorum_without(refusing) {
                     break;
                 }
             }

@@ -89,6 +89,9 @@ struct Shared {
     store: Arc<dyn ExpiringStore>,
     /// The tokens that were recently current, each with the time at which its check began.
     current_tokens: Mutex<ExpiringMap>,
+    /// The attempts whose checks have used new channels within the timeout.
+    #[cfg(not(target_arch = "wasm32"))]
+    hedged_logins: Mutex<ExpiringMap>,
 }
 
 impl Default for VerifierConfig {
@@ -132,6 +135,8 @@ impl Verifier {
             updater: ClusterUpdater::new(client.clone()),
             store,
             current_tokens: Mutex::new(ExpiringMap::new(MAX_CURRENT_TOKEN_COUNT)),
+            #[cfg(not(target_arch = "wasm32"))]
+            hedged_logins: Mutex::new(ExpiringMap::new(MAX_CHALLENGE_COUNT)),
             client,
             config,
         }))
@@ -346,7 +351,16 @@ impl Verifier {
 
     /// Asks three operators about a login whose signatures and proof are valid.
     async fn is_login_current(&self, request: &LoginRequest) -> Result<bool, VerifyError> {
-        interpret_check(self.0.client.check_login(&request.token.decode()?).await)
+        let (client, token) = (&self.0.client, request.token.decode()?);
+        // Replays are refused only after the check, and must not each get the rank of a login.
+        #[cfg(not(target_arch = "wasm32"))]
+        let may_hedge = || {
+            let (key, now) = (token.statement.attempt.to_string(), ClockReading::read(client));
+            self.0.hedged_logins.lock().add(&key, "", client.get_timeout(), now)
+        };
+        #[cfg(target_arch = "wasm32")]
+        let may_hedge = || true;
+        interpret_check(client.check_login(&token, may_hedge).await)
     }
 
     /// Runs the [`OfflineVerifier`] with the client's `cluster.json`.

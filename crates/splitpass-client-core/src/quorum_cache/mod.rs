@@ -46,11 +46,12 @@ struct Quorum {
     expiry: Duration,
 }
 
-/// As [`crate::quorum::collect_votes`], for a `request` that changes nothing.
+/// As [`collect_votes_with`], for a `request` that changes nothing.
 pub(crate) async fn collect_votes(
     exchange: &mut Exchange,
     request: &Request,
     read_vote: impl Fn(&Response) -> Option<(bool, Epochs)>,
+    mut should_retry: impl FnMut(&Exchange) -> bool,
 ) -> Option<bool> {
     let owners = OperatorIndex::ALL.map(|it| exchange.operation.get_owner(it).id);
     let slot = wait_for_slot(exchange, owners).await?;
@@ -65,6 +66,7 @@ pub(crate) async fn collect_votes(
         if (replied - exchange.list_failed(Failure::is_overload)).count() >= THRESHOLD {
             drop(take_slot());
         }
+        should_retry(exchange)
     };
     let check = pin!(ask_operators(exchange, owners, request, read_vote, handle_stall));
     match select(check, timeout).await {
@@ -103,7 +105,7 @@ async fn ask_operators(
     owners: Owners,
     request: &Request,
     read_vote: impl Fn(&Response) -> Option<(bool, Epochs)>,
-    handle_stall: impl Fn(&Exchange),
+    handle_stall: impl FnMut(&Exchange) -> bool,
 ) -> Option<bool> {
     let (client, start_time) = (exchange.operation.client.clone(), exchange.get_time());
     let (cache, operators) = (&client.shared.quorum_cache, exchange.operation.get_operators());

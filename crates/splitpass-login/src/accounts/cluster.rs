@@ -162,7 +162,7 @@ impl ClusterClient {
         let age_ms = get_time_ms() - read_creation_time(&token.statement.nonce).0 as i64;
         // Most requests need no check, and should not carry its state.
         let result = match age_ms < LOGIN_DURATION_MS {
-            true => Box::pin(self.check_client.check_login(token)).await,
+            true => Box::pin(self.check_client.check_login(token, || true)).await,
             false => Box::pin(self.check_client.check_session(token)).await,
         };
         let result = match result {

@@ -1,11 +1,13 @@
 //! A busy client's session checks, which go to the three fastest operators first.
 
+use std::collections::BTreeSet;
+
 use futures::future::{join, join_all, ready};
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::statement::{Certified, SessionClaims};
 use splitpass_protocol::transport::{Hint, ReplyBody, ReplyPacket};
 use splitpass_sim::workload::create_static_key_verifier;
-use splitpass_verifier::LoginRequest;
+use splitpass_verifier::{LoginRequest, VerifyError};
 
 use super::*;
 
@@ -166,4 +168,57 @@ fn forged_tokens_that_no_operator_decides_delay_no_other_check() {
     });
     let results = fixture.block_on(join_all(checks));
     assert_eq!(results.into_iter().filter(|is_timely| *is_timely).count(), 40);
+}
+
+#[test]
+fn forged_token_with_an_unknown_key_epoch_is_sent_at_most_four_times() {
+    let (fixture, mut token) = prepare_check(7);
+    token.signatures[0].key_epoch = 99;
+    fixture.requests.lock().clear();
+    let (result, duration) = fixture.measure(fixture.client.check_session(&token));
+    assert!(matches!(result, Err(ClientError::Unavailable(_))), "{result:?}");
+    let receivers = fixture.list_receivers(|it| matches!(it, Request::CheckSession(_)));
+    let request_count = receivers.into_iter().filter(|operator| *operator == 1).count();
+    assert!(request_count <= 4 && duration < 2 * SECOND, "{request_count} in {duration:?}");
+}
+
+#[test]
+fn valid_token_is_repeated_while_the_operators_are_not_ready() {
+    let (fixture, token) = prepare_check(8);
+    let scheduler = Arc::clone(&fixture.scheduler);
+    let ready_time = scheduler.get_elapsed_time() + 5 * SECOND;
+    fixture.edit_replies(move |_, reply| {
+        if scheduler.get_elapsed_time() < ready_time {
+            reply.result = Err(Refusal::NotReady("the node is starting".to_owned()));
+        }
+    });
+    assert_eq!(fixture.block_on(fixture.client.check_session(&token)), Ok(true));
+}
+
+/// Each check is late, and its repetition on new channels is a channel's first request.
+#[test]
+fn replays_of_a_login_cause_one_check_outside_the_window() {
+    let (fixture, token) = prepare_check(9);
+    let session = fixture.log_in_with_known_application_key().unwrap();
+    let request = LoginRequest::new(session.encode_token(), session.compute_proof());
+    let verifier =
+        create_static_key_verifier(fixture.client.clone(), fixture.application_key.clone());
+    fixture.block_on(verifier.verify(&request)).unwrap();
+    for _ in 0..4 {
+        fixture.block_on(join_all((0..200).map(|_| fixture.client.check_session(&token))));
+        fixture.advance_time(SECOND);
+    }
+    let (channels, scheduler) = (Arc::new(Mutex::new(BTreeSet::new())), fixture.scheduler.clone());
+    let new_channels = Arc::clone(&channels);
+    fixture.network.set_packet_interceptor(move |network, transmission| {
+        let id = transmission.packet.get_id();
+        if id.counter == 0 && transmission.destination == get_name(1) {
+            new_channels.lock().insert(id.channel);
+        }
+        let reply = network.transmit_packet(transmission);
+        join(reply, scheduler.sleep(SECOND * 7 / 10)).map(|it| it.0).boxed()
+    });
+    let results = fixture.block_on(join_all((0..20).map(|_| verifier.verify(&request))));
+    assert!(results.iter().all(|it| matches!(it, Err(VerifyError::Replayed))));
+    assert_eq!(channels.lock().len(), 1);
 }
