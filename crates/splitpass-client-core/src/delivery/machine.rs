@@ -85,6 +85,8 @@ pub struct Delivery {
     pub(super) connection_time: Option<Duration>,
     /// Whether a retry waits until another operator has answered its own.
     pub(super) defers_retry: bool,
+    /// Whether the pending request is a claim, whose loss would leave entries at other operators.
+    pub has_claim: bool,
     pub silence: Silence,
 }
 
@@ -136,6 +138,7 @@ impl Delivery {
             probe_number: None,
             connection_time: None,
             defers_retry: false,
+            has_claim: false,
             silence: Silence::default(),
         }
     }
@@ -156,6 +159,7 @@ impl Delivery {
             let timeout_count = (self.pending)
                 .filter(|it| it.send_time.is_some() && self.get_due_time(conditions) <= Some(now))
                 .map_or(0, |it| it.timeout_count + 1);
+            self.has_claim = false;
             let silent_since = self.pending.map_or(now, |it| it.silent_since);
             let id = packet.as_ref().map(RequestPacket::get_id);
             self.pending = Some(Pending { id, send_time: Some(now), timeout_count, silent_since });

@@ -201,8 +201,9 @@ impl Login {
             if awaits_claims && !self.state.is_opened {
                 // These reservations complete the evaluation that a slow operator may still send.
                 let (reserved, is_quorum_likely) = self.state.list_claimable();
-                if is_quorum_likely {
+                if is_quorum_likely && !reserved.is_empty() {
                     self.send_claim(reserved);
+                    end_time = self.exchange.get_time() + CLAIM_LINGER_DURATION;
                 }
                 holders = holders - reserved;
             }

@@ -513,6 +513,8 @@ impl Login {
         }));
         for operator in operators.iter() {
             self.exchange.send(operator, &request);
+            self.exchange.driver.scheduler.deliveries[operator.to_offset()].has_claim =
+                reservation_tag.is_some();
             self.steps.push(Some(Step::Start(context, self.is_deferred())));
         }
     }

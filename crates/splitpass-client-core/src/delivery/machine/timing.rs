@@ -153,6 +153,15 @@ impl Delivery {
         match (carrier, state) {
             (_, State::Stopped) | (Https, State::Sent) => return None,
             (Datagram, State::Sent) if conditions.sends_datagrams_once => return None,
+            // Only a login that the node has admitted sends these copies, and a hint stops them. The
+            // measured round trip includes the losses, and would make them too rare.
+            (Datagram, State::Sent)
+                if self.has_claim
+                    && request.kind == RequestKind::Awaited
+                    && (count > 2 || timeout_count > 0 || !is_blocked) =>
+            {
+                return Some(last_time + BASE_TIMEOUT);
+            }
             // Only a failed connection suggests that the owner is gone, and that UDP hides it.
             (Https, _) if request.kind == RequestKind::Probe => {
                 let is_needed = !conditions.has_datagram_path || self.silence.has_connection_failed;

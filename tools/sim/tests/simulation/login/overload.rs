@@ -1,8 +1,10 @@
 //! Correct logins to a busy account while its quorum needs an overloaded node.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::future::ready;
+use std::future::{pending, ready};
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::FutureExt as _;
 use splitpass_client_core::Carrier;
@@ -35,7 +37,7 @@ fn install_overload(fixture: &Fixture, overload: Overload) {
             return network.transmit_packet(transmission);
         };
         if *carrier == Carrier::Https || scheduler.sample_bool(overload.loss_probability) {
-            return futures::future::pending().boxed();
+            return pending().boxed();
         }
         let delay = scheduler.sample_duration(overload.max_delay / 2, overload.max_delay);
         let (id, network) = (packet.get_id(), Arc::clone(network));
@@ -103,4 +105,51 @@ fn claims_that_slow_nodes_lose_leave_no_entry_at_the_others() {
         let max_delay = Duration::from_millis(50);
         assert_no_throttling(Overload { served_share, loss_probability, max_delay });
     }
+}
+
+/// Operator 2 has answered promptly, so the client cannot know that it should get its claim first.
+#[test]
+fn claim_that_the_third_operator_loses_twenty_times_leaves_no_entry() {
+    let fixture = Fixture::new(1);
+    fixture.add_attempts(3);
+    let loss_count = AtomicUsize::new(0);
+    fixture.simulation.network.set_packet_interceptor(move |network, transmission| {
+        let Transmission { carrier, destination, packet } = &transmission;
+        let is_lost = match destination.operator.get() {
+            2 if *carrier == Carrier::Datagram => {
+                packet.get_id().counter > 0 && loss_count.fetch_add(1, Relaxed) < 20
+            }
+            operator => operator <= 3,
+        };
+        if is_lost { pending().boxed() } else { network.transmit_packet(transmission) }
+    });
+    let result = fixture.block_on(fixture.login(PASSWORD));
+    fixture.sleep(3 * CONTEXT_LIFETIME);
+    assert_eq!((result.map(drop), fixture.count_attempts()), (Ok(()), [3; 5]));
+}
+
+/// The operator that evaluates first does so after the timeout, and the others take 0.7 s.
+#[test]
+fn claims_that_follow_a_late_evaluation_leave_no_entry() {
+    let fixture = Fixture::new(1);
+    fixture.add_attempts(3);
+    let scheduler = Arc::clone(&fixture.simulation.scheduler);
+    let start_time = scheduler.get_elapsed_time();
+    let evaluation_time = start_time + Duration::from_millis(12_800);
+    fixture.simulation.network.set_packet_interceptor(move |network, transmission| {
+        let now = scheduler.get_elapsed_time();
+        let delay = match transmission.destination.operator.get() {
+            1 | 3 => return pending().boxed(),
+            2 if transmission.packet.get_id().counter == 0 => Duration::from_millis(900),
+            2 => evaluation_time.saturating_sub(now),
+            _ if now > evaluation_time => Duration::from_millis(700),
+            _ => Duration::ZERO,
+        };
+        let network = Arc::clone(network);
+        scheduler.sleep(delay).then(move |()| network.transmit_packet(transmission)).boxed()
+    });
+    let result = fixture.block_on(fixture.login(PASSWORD));
+    assert!(matches!(result, Err(ClientError::Unavailable(_))), "{:?}", result.err());
+    fixture.sleep(3 * CONTEXT_LIFETIME);
+    assert_eq!(fixture.count_attempts(), [3; 5]);
 }
