@@ -3,7 +3,8 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
-import { request } from "node:http";
+import { type IncomingMessage, request } from "node:http";
+import { connect } from "node:net";
 import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
 
@@ -35,6 +36,8 @@ type History = Record<"logins" | "changes" | "sessions" | "factors", Record<stri
 
 /** As in `administration/server.rs`. */
 const MAX_CALL_COUNT = 32;
+const MAX_CONNECTION_COUNT = 512;
+const ANONYMOUS_REQUEST = "GET /openapi.yaml HTTP/1.1\r\nhost: localhost\r\n\r\n";
 const NAMES = Object.keys(description.paths).map((path) => path.replace("/v1/", ""));
 
 for (const database of DATABASES) {
@@ -330,6 +333,24 @@ for (const database of DATABASES) {
       await Promise.all(Array.from({ length: MAX_CALL_COUNT }, startCall));
       await startCall();
       assert.equal((await api.call("suspend-account", { account: email })).result, "suspended");
+    });
+
+    it("serves a caller beside any number of connections without a token", async (context) => {
+      const { hostname, port } = new URL(api.origin);
+      const headers = { authorization: `Bearer ${getToken("reader")}`, expect: "100-continue" };
+      const earlierCall = request(`${api.origin}/v1/list-clients`, { method: "POST", headers });
+      await once(earlierCall, "continue");
+      for (let index = 0; index <= MAX_CONNECTION_COUNT; index++) {
+        const socket = connect(Number(port), hostname).on("error", () => {});
+        // The requests keep the connection from its idle timeout.
+        const timer = setInterval(() => socket.write(ANONYMOUS_REQUEST), 2000);
+        context.after(() => (clearInterval(timer), socket.destroy()));
+        socket.write(ANONYMOUS_REQUEST);
+        await once(socket, "data", { signal: AbortSignal.timeout(TIMEOUT_MS) });
+      }
+      assert.equal((await api.call("list-clients")).code, undefined);
+      const [response] = (await once(earlierCall.end("{}"), "response")) as [IncomingMessage];
+      assert.equal(response.resume().statusCode, 200);
     });
 
     it("audits a dry run as one", async () => {

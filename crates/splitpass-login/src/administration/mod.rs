@@ -4,6 +4,7 @@ mod accounts;
 mod audit;
 mod clients;
 mod config;
+mod connections;
 mod error;
 mod files;
 mod history;

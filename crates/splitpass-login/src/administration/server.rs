@@ -30,6 +30,7 @@ use tokio_util::task::TaskTracker;
 
 use super::audit::{Actor, start_entry};
 use super::config::Role;
+use super::connections::{AnonymousConnections, Connection, MAX_ANONYMOUS_COUNT};
 use super::files::InputFile;
 use super::import_users::Import;
 use super::new_passwords::ListSelection;
@@ -41,7 +42,7 @@ use crate::log::log_error;
 use crate::metrics::LabeledCounter;
 
 const DESCRIPTION: &str = include_str!("openapi.yaml");
-const MAX_CONNECTION_COUNT: usize = 256;
+const MAX_CONNECTION_COUNT: usize = 2 * MAX_ANONYMOUS_COUNT;
 /// Bounds the calls that go on after their connections have closed.
 const MAX_CALL_COUNT: usize = 32;
 /// For a TLS handshake, for the headers of a request, and for an idle connection.
@@ -97,38 +98,43 @@ impl ApiServer {
         let accept_next = || async {
             (acquire_permit(&permits).await, accept_connection(|| listener.accept()).await)
         };
+        let mut anonymous_connections = AnonymousConnections::default();
         while let Some((permit, (stream, address))) =
             shutdown.run_until_cancelled(accept_next()).await
         {
-            let connection =
-                Arc::clone(&self).serve_connection(stream, address.ip().to_canonical());
-            self.tasks.spawn(async move { (connection.await, drop(permit)) });
+            let peer = anonymous_connections.add_connection(address.ip().to_canonical());
+            let server = Arc::clone(&self);
+            self.tasks.spawn(async move {
+                let serving = server.serve_connection(stream, &peer);
+                peer.eviction.run_until_cancelled(serving).await;
+                drop(permit);
+            });
         }
         self.tasks.close();
         let _ = timeout(CLOSE_TIMEOUT, self.tasks.wait()).await;
     }
 
-    async fn serve_connection(self: Arc<Self>, stream: TcpStream, address: IpAddr) {
+    async fn serve_connection(self: Arc<Self>, stream: TcpStream, peer: &Connection) {
         let _ = stream.set_nodelay(true);
         let Some(public_acceptor) = self.public_server.tls.load_full() else {
-            return self.serve_http(stream, address).await;
+            return self.serve_http(stream, peer).await;
         };
         let mut config = rustls::ServerConfig::clone(public_acceptor.config());
         config.alpn_protocols = vec![b"http/1.1".to_vec()];
         let handshake = tokio_rustls::TlsAcceptor::from(Arc::new(config)).accept(stream);
         if let Ok(Ok(stream)) = timeout(HEADER_TIMEOUT, handshake).await {
-            self.serve_http(stream, address).await;
+            self.serve_http(stream, peer).await;
         }
     }
 
     async fn serve_http(
         self: &Arc<Self>,
         stream: impl AsyncRead + AsyncWrite + Unpin,
-        address: IpAddr,
+        peer: &Connection,
     ) {
         let handler = service_fn(|request| {
             let server = Arc::clone(self);
-            async move { Ok::<_, Infallible>(server.serve_request(request, address).await) }
+            async move { Ok::<_, Infallible>(server.serve_request(request, peer).await) }
         });
         let mut builder = http1::Builder::new();
         builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT);
@@ -144,12 +150,12 @@ impl ApiServer {
     async fn serve_request(
         self: Arc<Self>,
         request: Request<Incoming>,
-        address: IpAddr,
+        peer: &Connection,
     ) -> Response {
         if request.method() == Method::GET && request.uri().path() == "/openapi.yaml" {
             return ([(CONTENT_TYPE, "application/yaml")], DESCRIPTION).into_response();
         }
-        let result = Arc::clone(&self).serve_call(request, address).await;
+        let result = Arc::clone(&self).serve_call(request, peer).await;
         self.call_counter.increment(result.as_ref().map_or_else(Into::into, |_| "ok"));
         let mut response = result.map_or_else(build_error_response, |it| Json(it).into_response());
         response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
@@ -159,13 +165,14 @@ impl ApiServer {
     async fn serve_call(
         self: Arc<Self>,
         request: Request<Incoming>,
-        address: IpAddr,
+        peer: &Connection,
     ) -> Result<Value> {
         let (files, (head, body)) =
             (self.public_server.service.clients.get_files(), request.into_parts());
         let proxies = self.public_server.service.config.list_trusted_proxies();
         let (actor, role) =
-            authenticate(&files, &head, identify_source(&proxies, address, &head.headers))?;
+            authenticate(&files, &head, identify_source(&proxies, peer.address, &head.headers))?;
+        peer.mark_authenticated();
         let name = head.uri.path().strip_prefix("/v1/").filter(|_| head.method == Method::POST);
         let kind = name.and_then(|name| name.parse().ok()).ok_or_else(|| {
             let names = OperationKind::VARIANTS.iter().format(", ");
