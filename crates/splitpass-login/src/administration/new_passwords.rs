@@ -3,10 +3,15 @@
 //! Each batch commits by itself, and skips the accounts that are flagged. So a run can be repeated.
 
 use std::collections::HashMap;
+use std::future::ready;
 use std::str::FromStr;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use const_format::concatcp;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt as _, TryStreamExt as _};
 use itertools::Itertools as _;
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
@@ -15,7 +20,7 @@ use serde_json::json;
 use splitpass_rows::{ListEntry, ListReader};
 
 use super::files::{InputFile, MAX_LISTED_ROW_COUNT, Rejections};
-use super::search::{AccountScanner, BATCH_SIZE, IdentifierKind, find_ids};
+use super::search::{BATCH_SIZE, IdentifierKind, find_ids};
 use super::{Context, EVENT_SOURCE, Output, Result};
 use crate::accounts::{EventType, normalize_address};
 use crate::database::{Database, DatabaseError, Transaction, params};
@@ -31,9 +36,14 @@ const COLUMNS: [(&str, IdentifierKind); 7] = [
     ("subject", IdentifierKind::Sub),
     ("id", IdentifierKind::Sub),
 ];
-/// Holds for those of the accounts `$1` that have an unflagged password from before `$2`.
-const CONDITION: &str = "id = ANY($1) AND password_time < $2 AND is_new_password_required = 0
+/// Holds for an account that has an unflagged password from before `$2`.
+const IS_SELECTED: &str = "password_time < $2 AND is_new_password_required = 0
     AND email IS NOT NULL AND (subject IS NOT NULL OR has_legacy_account = 1)";
+const CONDITION: &str = concatcp!("id = ANY($1) AND ", IS_SELECTED);
+/// The accounts that one statement of a selection by date examines.
+const SCAN_SIZE: i64 = 20_000;
+/// Half of the connections that a default pool has for unbatched statements.
+const MAX_CONCURRENT_BATCH_COUNT: usize = 3;
 /// How far a caller's clock may be ahead.
 const MAX_CLOCK_SKEW_MS: i64 = 60_000;
 /// A batch locks many accounts, so it can lose a deadlock with a change of an address.
@@ -83,8 +93,12 @@ struct Flagger<'a> {
     context: &'a Context<'a>,
     changed_before_ms: i64,
     is_dry_run: bool,
-    flagged_count: usize,
-    skipped_count: usize,
+}
+
+struct Batch {
+    ids: Vec<String>,
+    /// Includes the accounts that a scan has left out of `ids`.
+    total_count: usize,
 }
 
 pub(super) async fn require_by_list(
@@ -95,11 +109,9 @@ pub(super) async fn require_by_list(
     let List { column, kind, mut lines, rejections } = list.map_err(anyhow::Error::from)??;
     let mut ids = find_ids(context, kind, &mut lines).await?;
     ids.sort_unstable();
-    let mut flagger = Flagger::new(context, changed_before, dry_run);
-    for batch in ids.chunks(BATCH_SIZE) {
-        flagger.flag_batch(batch.to_vec()).await?;
-    }
-    let Output { mut json, text, .. } = flagger.build_output();
+    let batches = stream::iter(split_into_batches(ids, 0)).map(Ok);
+    let flagger = Flagger::new(context, changed_before, dry_run);
+    let Output { mut json, text, .. } = flagger.flag_batches(batches.boxed()).await?;
     let unknown_lines = lines.values().k_smallest(MAX_LISTED_ROW_COUNT).collect_vec();
     json["column"] = column.into();
     json["unknown_count"] = lines.len().into();
@@ -112,12 +124,17 @@ pub(super) async fn require_by_date(
     context: &Context<'_>,
     DateSelection { changed_before, dry_run }: DateSelection,
 ) -> Result<Output> {
-    let mut flagger = Flagger::new(context, Some(changed_before), dry_run);
-    let mut scanner = AccountScanner::new(&context.store.database);
-    while let Some(rows) = scanner.read_batch().await? {
-        flagger.flag_batch(rows.iter().map(|row| row.get(0)).try_collect()?).await?;
-    }
-    Ok(flagger.build_output())
+    let flagger = Flagger::new(context, Some(changed_before), dry_run);
+    let ranges = stream::try_unfold(String::new(), |last_id| flagger.scan_accounts(last_id));
+    let batches = ranges.map_ok(|it| stream::iter(it).map(Ok)).try_flatten();
+    flagger.flag_batches(batches.boxed()).await
+}
+
+/// The first batch has no `ids`, and counts the `omitted_count` other accounts.
+fn split_into_batches(ids: Vec<String>, omitted_count: usize) -> Vec<Batch> {
+    let batches =
+        ids.chunks(BATCH_SIZE).map(|it| Batch { ids: it.to_vec(), total_count: it.len() });
+    [Batch { ids: Vec::new(), total_count: omitted_count }].into_iter().chain(batches).collect()
 }
 
 /// Returns how many of `ids` it has flagged. Their sessions and grants end with the commit, and the
@@ -203,27 +220,79 @@ fn format_audit_target(changed_before: Option<PastTime>, is_dry_run: bool) -> Op
 impl<'a> Flagger<'a> {
     fn new(context: &'a Context<'a>, changed_before: Option<PastTime>, is_dry_run: bool) -> Self {
         let changed_before_ms = changed_before.map_or(i64::MAX, |time| time.0.as_millisecond());
-        Self { context, changed_before_ms, is_dry_run, flagged_count: 0, skipped_count: 0 }
+        Self { context, changed_before_ms, is_dry_run }
     }
 
-    async fn flag_batch(&mut self, ids: Vec<String>) -> Result<()> {
-        let mut result = self.attempt_batch(ids.clone()).await;
-        for _ in 1..MAX_ATTEMPT_COUNT {
-            if matches!(result, Err(DatabaseError::Rejected { .. })) {
-                result = self.attempt_batch(ids.clone()).await;
+    /// Returns the batches of the next [`SCAN_SIZE`] accounts after `last_id`, and the last of those.
+    async fn scan_accounts(
+        &self,
+        last_id: String,
+    ) -> Result<Option<(Vec<Batch>, String)>, DatabaseError> {
+        let sql = concatcp!(
+            "WITH scanned AS MATERIALIZED (SELECT id, (",
+            IS_SELECTED,
+            ") AS is_selected FROM accounts WHERE id > $1 AND email IS NOT NULL ORDER BY id LIMIT $3)
+            SELECT max(id) AS id, count(*) AS scanned_count FROM scanned
+            UNION ALL SELECT id, 0 FROM scanned WHERE is_selected
+            ORDER BY scanned_count DESC, id"
+        );
+        let values = params![last_id, self.changed_before_ms, SCAN_SIZE];
+        let rows = self.context.store.database.query(sql, values).await?;
+        let Some(last_id) = rows[0].get::<Option<String>>(0)? else { return Ok(None) };
+        let ids: Vec<String> = rows[1..].iter().map(|row| row.get(0)).try_collect()?;
+        let omitted_count = rows[0].get::<i64>(1)? as usize - ids.len();
+        Ok(Some((split_into_batches(ids, omitted_count), last_id)))
+    }
+
+    async fn flag_batches(
+        &self,
+        batches: BoxStream<'_, Result<Batch, DatabaseError>>,
+    ) -> Result<Output> {
+        let is_postgresql = self.context.store.database.is_postgresql();
+        let concurrency = if is_postgresql { MAX_CONCURRENT_BATCH_COUNT } else { 1 };
+        // After a failure no batch starts, and those in progress finish.
+        let has_failed = AtomicBool::new(false);
+        let results = batches
+            .take_while(|_| ready(!has_failed.load(Relaxed)))
+            .map(|batch| async { self.flag_batch(batch?).await })
+            .buffer_unordered(concurrency);
+        let (mut results, mut failure) = (results.boxed(), None);
+        let (mut flagged_count, mut total_count) = (0, 0);
+        while let Some(result) = results.next().await {
+            match result {
+                Ok(counts) => {
+                    (flagged_count, total_count) =
+                        (flagged_count + counts.0, total_count + counts.1)
+                }
+                Err(error) => {
+                    has_failed.store(true, Relaxed);
+                    failure.get_or_insert(error);
+                }
             }
         }
-        let count = result.map_err(|error| {
-            let count = self.flagged_count;
-            anyhow::Error::from(error).context(format!("repeat it: only {count} accounts are done"))
-        })?;
-        self.flagged_count += count;
-        self.skipped_count += ids.len() - count;
-        Ok(())
+        if let Some(error) = failure {
+            let advice = format!("repeat it: only {flagged_count} accounts are done");
+            return Err(anyhow::Error::from(error).context(advice).into());
+        }
+        Ok(self.build_output(flagged_count, total_count - flagged_count))
+    }
+
+    /// Returns how many accounts it has flagged, and the batch's `total_count`.
+    async fn flag_batch(&self, batch: Batch) -> Result<(usize, usize), DatabaseError> {
+        let mut result = self.attempt_batch(batch.ids.clone()).await;
+        for _ in 1..MAX_ATTEMPT_COUNT {
+            if matches!(result, Err(DatabaseError::Rejected { .. })) {
+                result = self.attempt_batch(batch.ids.clone()).await;
+            }
+        }
+        Ok((result?, batch.total_count))
     }
 
     async fn attempt_batch(&self, ids: Vec<String>) -> Result<usize, DatabaseError> {
         let database = &self.context.store.database;
+        if ids.is_empty() {
+            return Ok(0);
+        }
         if self.is_dry_run {
             let sql = concatcp!("SELECT id FROM accounts WHERE ", CONDITION);
             return Ok(database.query(sql, params![ids, self.changed_before_ms]).await?.len());
@@ -236,8 +305,8 @@ impl<'a> Flagger<'a> {
         Ok(count)
     }
 
-    fn build_output(&self) -> Output {
-        let Self { is_dry_run, flagged_count, skipped_count, .. } = *self;
+    fn build_output(&self, flagged_count: usize, skipped_count: usize) -> Output {
+        let is_dry_run = self.is_dry_run;
         let json = json!({
             "dry_run": is_dry_run,
             "flagged_count": flagged_count,

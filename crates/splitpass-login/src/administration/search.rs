@@ -39,7 +39,7 @@ pub enum IdentifierKind {
 }
 
 /// Yields the accounts that have not been deleted, in the order of their ids.
-pub(super) struct AccountScanner<'a> {
+struct AccountScanner<'a> {
     database: &'a Database,
     last_id: String,
 }
@@ -65,12 +65,12 @@ impl IdentifierKind {
 }
 
 impl<'a> AccountScanner<'a> {
-    pub fn new(database: &'a Database) -> Self {
+    fn new(database: &'a Database) -> Self {
         Self { database, last_id: String::new() }
     }
 
     /// Returns rows with `id`, `username` and `has_legacy_account`, or `None` at the end.
-    pub async fn read_batch(&mut self) -> Result<Option<Vec<Row>>> {
+    async fn read_batch(&mut self) -> Result<Option<Vec<Row>>> {
         let sql = "SELECT id, username, has_legacy_account FROM accounts
             WHERE id > $1 AND email IS NOT NULL ORDER BY id LIMIT $2";
         let rows = self.database.query(sql, params![&self.last_id, BATCH_SIZE as i64]).await?;
