@@ -149,6 +149,8 @@ export interface Api extends FactorApi, SessionApi {
       oldPassword?: { email: string; generation: number; isImported: boolean };
     },
   ];
+  /** An estimate of when the operators' hourly cap admits another reset. */
+  "link/cap-delay": [{ link: string }, { minuteCount: number }];
   /** `username` is present if a login of this browser has spent the link. */
   "link/outcome": [{ link: string }, { username?: string }];
   "legacy/check": [{ email: string; password: string }, { ticket: string; deletionKey: string }];

@@ -4,6 +4,8 @@ import assert from "node:assert/strict";
 import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
 
+import { sql } from "kysely";
+
 import { BINARY, runCommand } from "../../../sdk/test/support/processes.js";
 import {
   CONCURRENCY,
@@ -155,9 +157,16 @@ describe("a page", { concurrency: CONCURRENCY }, () => {
   }
 });
 
-it("a reset at the operators' cap names the hour and the recovery code, which works", async () => {
+it("a reset at the operators' cap names the delay and the recovery code, which works", async () => {
   await using device = await deployment.createDevice();
   const { email, recoveryCode } = await deployment.createUser();
+  await using otherDevice = await deployment.createDevice();
+  const other = await deployment.createUser();
+  const otherPage = await otherDevice.open(
+    await deployment.requestLink("forgot-password", other.email),
+  );
+  await submitForm(otherPage, "Set the password", { "New password": NEW_PASSWORD });
+  assert.equal(await otherDevice.continueFlow(otherPage), "Your account");
   for (const operator of [1, 2, 3, 4, 5]) {
     const directory = join(deployment.cluster.directory, `operator-${operator}`);
     await runProgram(BINARY, [
@@ -169,8 +178,16 @@ it("a reset at the operators' cap names the hour and the recovery code, which wo
     ]);
   }
   const page = await device.open(await deployment.requestLink("forgot-password", email));
-  await submitForm(page, "Set the password", { "New password": NEW_PASSWORD });
-  assert.match(await waitForResult(page), /hourly limit.*in an hour.*recovery code/);
+  for (const [statement, expected] of [
+    [sql`UPDATE items SET value = ${String(Date.now() - 40 * 60_000)}`, /in (19|20) minutes/],
+    [sql`DELETE FROM items`, /in 60 minutes/],
+  ] as const) {
+    await sql`${statement} WHERE key LIKE 'reset-minute:%'`.execute(deployment.database);
+    await submitForm(page, "Set the password", { "New password": NEW_PASSWORD });
+    const message = await waitForResult(page);
+    assert.match(message, /hourly limit.*recovery code/);
+    assert.match(message, expected);
+  }
   await page.goto(`${deployment.origin}/recover`);
   await submitForm(page, "Set the password", {
     "E-mail address": email,

@@ -8,8 +8,7 @@ const TIMEOUT_MS = 30_000;
 const PROBE_TIMEOUT_MS = 3000;
 const NETWORK_MESSAGE = formatText("error-network");
 
-/** The operators' cap is per sliding hour, and they do not say when it has room again. */
-const CAP_MESSAGE = formatText("error-hourly-cap");
+const CAP_WINDOW_MINUTES = 60;
 
 const MESSAGES: Record<ApiError["code"] | SplitpassError["code"], string> = {
   invalid_request: formatText("error-invalid-request"),
@@ -145,6 +144,19 @@ export function explainThrottling(alternative: string): (error: unknown) => neve
   };
 }
 
+/** Returns a rejection handler that tells the holder of `link` the delay at the operators' cap. */
+export function explainHourlyCap(link: string): (error: unknown) => Promise<never> {
+  return async (error) => {
+    if (!(error instanceof SplitpassError) || error.subcode !== "registrar_limited") throw error;
+    const reply = await post("link/cap-delay", { link }).catch(() => undefined);
+    throw new FormError(describeHourlyCap(reply?.minuteCount));
+  };
+}
+
+function describeHourlyCap(count = CAP_WINDOW_MINUTES): string {
+  return formatText("error-hourly-cap", { delay: formatText("delay-minutes", { count }) });
+}
+
 function formatDelay(error: unknown): string {
   const seconds = error instanceof SplitpassError ? error.retryAfterSeconds : undefined;
   if (seconds === undefined) return formatText("delay-unknown");
@@ -186,7 +198,7 @@ export async function describeError(error: unknown): Promise<string> {
   if (error instanceof ApiError)
     return error.detail ? formatText(error.detail) : MESSAGES[error.code];
   if (!(error instanceof SplitpassError)) console.error(error);
-  else if (error.subcode === "registrar_limited") return CAP_MESSAGE;
+  else if (error.subcode === "registrar_limited") return describeHourlyCap();
   else if (error.code === "invalid_input") return describeInputError(error);
   else if (error.code !== "unavailable") return MESSAGES[error.code];
   // The library cannot tell an outage of the operators from one of the user's network.

@@ -6,6 +6,7 @@ import type { FactorPrompt } from "../protocol-factors.js";
 import { type AccountSummary, ApiError, type LoginContext, readClaims } from "../protocol.js";
 import {
   explainFailedLogin,
+  explainHourlyCap,
   explainInterruption,
   explainUnknownOutcome,
   explainWrongCredentials,
@@ -352,6 +353,7 @@ async function resetByTicket(link: string, username: string, password: string): 
   const client = await loadClient();
   const receipt = await client
     .reset(username, undefined, password, { ticket })
+    .catch(explainHourlyCap(link))
     .catch(explainUnknownOutcome(MAY_BE_SET));
   return receipt.recoveryCode;
 }

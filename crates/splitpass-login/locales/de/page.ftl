@@ -232,7 +232,7 @@ state-code-may-be-used = Ein eingegebener Code ist möglicherweise verbraucht. D
 ## Errors
 
 error-network = Der Dienst ist nicht erreichbar. Prüfen Sie Ihre Verbindung, und versuchen Sie es erneut.
-error-hourly-cap = Der Dienst hat sein Stundenlimit für diesen Schritt erreicht, und nichts wurde geändert. Versuchen Sie es in einer Stunde mit einem neuen Link, oder verwenden Sie jetzt Ihren Wiederherstellungscode.
+error-hourly-cap = Der Dienst hat sein Stundenlimit für diesen Schritt erreicht, und nichts wurde geändert. Warten Sie { $delay }, und nehmen Sie einen neuen Link, falls dieser dann abgelaufen ist. Oder verwenden Sie jetzt Ihren Wiederherstellungscode.
 error-invalid-request = Die Anfrage war ungültig. Prüfen Sie Ihre Eingaben.
 error-invalid-input = Prüfen Sie Ihre Eingaben.
 error-invalid-address = Geben Sie eine E-Mail-Adresse ein, etwa name@example.com.

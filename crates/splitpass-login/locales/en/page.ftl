@@ -232,7 +232,7 @@ state-code-may-be-used = A code that you entered may be used up, and then needs 
 ## Errors
 
 error-network = The service cannot be reached. Check your connection and try again.
-error-hourly-cap = The service has reached its hourly limit for this step, and nothing was changed. Try again in an hour with a new link, or use your recovery code now.
+error-hourly-cap = The service has reached its hourly limit for this step, and nothing was changed. Try again in { $delay }, with a new link if this one has expired, or use your recovery code now.
 error-invalid-request = The request was invalid. Check what you entered.
 error-invalid-input = Check what you entered.
 error-invalid-address = Enter an e-mail address, such as name@example.com.

@@ -11,6 +11,7 @@ pub mod links;
 pub mod logins;
 mod lookups;
 pub mod lost_passwords;
+pub mod reset_cap;
 pub mod session_list;
 mod sessions;
 mod store;

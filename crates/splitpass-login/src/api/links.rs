@@ -11,6 +11,7 @@ use splitpass_client::Action;
 use super::request::{Body, Empty, LinkText, Reply, ServiceState, parse_recipient};
 use crate::accounts::Account;
 use crate::accounts::links::{self, LinkPurpose};
+use crate::accounts::reset_cap::estimate_cap_delay_minutes;
 use crate::http::Browser;
 use crate::mail::{LinkRequest, MailKind, add_link_request};
 use crate::pages::ReturnPath;
@@ -106,6 +107,17 @@ pub(super) async fn claim_link(
         });
     }
     Ok(Json(reply))
+}
+
+/// Any holder of a link may ask, because the result names no account.
+pub(super) async fn estimate_cap_delay(
+    State(service): ServiceState,
+    browser: Browser,
+    Body(body): Body<LinkBody>,
+) -> Reply<Value> {
+    let (store, database) = (&service.accounts.store, &service.database);
+    links::inspect_link(store, database, &browser, body.link.get_token()).await?;
+    Ok(Json(json!({ "minuteCount": estimate_cap_delay_minutes(database).await? })))
 }
 
 pub(super) async fn find_outcome(

@@ -16,6 +16,7 @@ use super::request::{Body, Empty, LinkText, LoginProof, Reply, ServiceState, par
 use crate::accounts::links::{self, Evidence, Link, LinkPurpose};
 use crate::accounts::logins::{self, NewSession};
 use crate::accounts::lost_passwords::{find_lost_password, may_follow_loss, save_password_login};
+use crate::accounts::reset_cap::record_capped_reset;
 use crate::accounts::session_list::record_provider_reset;
 use crate::accounts::{
     Account, AccountSummary, AccountTransaction, EventType, VerifiedLogin, look_up_login,
@@ -383,6 +384,7 @@ async fn record_password(
         && (account.subject.is_some() || version == login.get_generation())
     {
         record_provider_reset(transaction, account, version).await?;
+        record_capped_reset(transaction).await?;
     }
     let event = match (&account.subject, account.is_change_pending) {
         (None, _) => EventType::Registered,

@@ -30,6 +30,7 @@ pub fn create_router() -> Router<Arc<Service>> {
         .route("/api/mail", post(links::request_mail))
         .route("/api/link/inspect", post(links::inspect_link))
         .route("/api/link/claim", post(links::claim_link))
+        .route("/api/link/cap-delay", post(links::estimate_cap_delay))
         .route("/api/link/outcome", post(links::find_outcome))
         .route("/api/account/change-ticket", post(account::issue_change_ticket))
         .route("/api/account/code-ticket", post(account::issue_code_ticket))
