@@ -88,6 +88,21 @@ for (const database of DATABASES) {
       assert.equal(response.status, 404);
     });
 
+    it("runs only a POST with a bearer token, and lets no cache store the response", async () => {
+      for (const [method, scheme, expected] of [
+        ["POST", "bearer", 200],
+        ["POST", "Basic", 401],
+        ["GET", "Bearer", 404],
+      ] as const) {
+        const headers = { authorization: `${scheme} ${getToken("reader")}`, connection: "close" };
+        const response = await fetch(`${api.origin}/v1/list-clients`, { method, headers });
+        assert.deepEqual(
+          [response.status, response.headers.get("cache-control")],
+          [expected, "no-store"],
+        );
+      }
+    });
+
     it("accepts a token of create-token after a reload, until the next one removes it", async () => {
       const { stdout } = await deployment.runCommand("create-token", "--json");
       const { token, sha256 } = JSON.parse(stdout) as Record<"token" | "sha256", string>;
@@ -351,6 +366,91 @@ for (const database of DATABASES) {
       assert.equal((await api.call("list-clients")).code, undefined);
       const [response] = (await once(earlierCall.end("{}"), "response")) as [IncomingMessage];
       assert.equal(response.resume().statusCode, 200);
+    });
+
+    it("holds one file in memory at a time", async () => {
+      const name = "require-new-passwords-by-list?dry_run=true";
+      const headers = {
+        authorization: `Bearer ${getToken("administrator")}`,
+        expect: "100-continue",
+      };
+      const call = request(`${api.origin}/v1/${name}`, { method: "POST", headers });
+      await once(call, "continue");
+      const { code } = await api.call(name, createAddress());
+      const [response] = (await once(call.end(createAddress()), "response")) as [IncomingMessage];
+      assert.deepEqual([code, response.resume().statusCode], ["conflict", 200]);
+    });
+
+    it("selects by date among more accounts than one statement scans", async () => {
+      await sql`WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < 45000)
+        INSERT INTO accounts (id, email, username, subject, password_time)
+        SELECT 'scan-' || n, 'scan-' || n || '@example.com', 'scan-' || n, 'scan', n % 9 FROM numbers`.execute(
+        deployment.database,
+      );
+      const select = (dry_run: boolean) =>
+        api.call("require-new-passwords-by-date", {
+          changed_before: "1970-01-01T00:00:00.002Z",
+          dry_run,
+        });
+      const [dryRun, result] = [await select(true), await select(false)];
+      const { rows } = await sql<{ id: string; is_new_password_required: number }>`
+        SELECT id, is_new_password_required FROM accounts WHERE email IS NOT NULL`.execute(
+        deployment.database,
+      );
+      await sql`DELETE FROM accounts WHERE subject = 'scan'`.execute(deployment.database);
+      assert.deepEqual(result, { ...dryRun, dry_run: false });
+      assert.deepEqual(
+        [result.flagged_count, result.skipped_count],
+        [10_000, rows.length - 10_000],
+      );
+      for (const { id, is_new_password_required } of rows.filter(({ id }) =>
+        id.startsWith("scan-"),
+      ))
+        assert.equal(is_new_password_required, Number(Number(id.slice(5)) % 9 < 2), id);
+    });
+
+    it("lists audit entries in pages, and deletes them after auditRetentionDays", async () => {
+      const formatId = (time: number) => time.toString(16).padStart(11, "0");
+      const [keptTime, expiredTime] = [399, 401].map((days) => Date.now() - days * 86_400_000) as [
+        number,
+        number,
+      ];
+      const times = [expiredTime, ...Array.from({ length: 600 }, (_, index) => keptTime + index)];
+      const values = times.map(
+        (time) => sql`(${formatId(time)}, ${time}, 'old', '', 'list-clients')`,
+      );
+      await sql`INSERT INTO audit_entries (id, time, actor, source, operation) VALUES ${sql.join(values)}`.execute(
+        deployment.database,
+      );
+      await deployment.restartInstances();
+      await waitUntil("the expired entry is deleted", async () => {
+        const reply = await api.call<{ entries: Entry[] }>("list-audit-entries", {
+          before: formatId(keptTime),
+        });
+        return reply.entries.length === 0;
+      });
+      type Page = { entries: Entry[]; next: string | null };
+      const first = await api.call<Page>("list-audit-entries", {
+        before: formatId(keptTime + 600),
+      });
+      const second = await api.call<Page>("list-audit-entries", { before: first.next });
+      const ids = [...first.entries, ...second.entries].map(({ id }) => id);
+      assert.deepEqual([ids, second.next], [times.slice(1).map(formatId).reverse(), null]);
+    });
+
+    it("serves the other clients when a reload invalidates a stored one", async () => {
+      const resources = { "urn:removed": [] };
+      await deployment.restartInstances({ apis: [{ resource: "urn:removed" }] });
+      await api.call("set-client", {
+        ...deployment.config.clients[0],
+        client_id: "outdated",
+        resources,
+      });
+      await api.call("set-client", { ...deployment.config.clients[0], client_id: "valid" });
+      await deployment.restartInstances({ apis: [] });
+      const application = await RelyingParty.discover(deployment, "valid");
+      await application.obtainTokens(await deployment.logIn(await deployment.createUser()));
+      for (const client_id of ["outdated", "valid"]) await api.call("remove-client", { client_id });
     });
 
     it("audits a dry run as one", async () => {
