@@ -398,7 +398,7 @@ for (const database of DATABASES) {
         deployment.database,
       );
       await sql`DELETE FROM accounts WHERE subject = 'scan'`.execute(deployment.database);
-      assert.deepEqual(result, { ...dryRun, dry_run: false });
+      assert.deepEqual({ ...dryRun, dry_run: false }, result);
       assert.deepEqual(
         [result.flagged_count, result.skipped_count],
         [10_000, rows.length - 10_000],
