@@ -6,7 +6,9 @@ use std::path::Path;
 
 use rustix::process::{Resource, getrlimit};
 use splitpass_node::TableScale;
+use splitpass_protocol::message::MAX_REPLY_BYTES;
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
+use tokio::sync::Semaphore;
 
 use crate::{LimitConfig, NodeConfig, ServerError};
 
@@ -77,6 +79,12 @@ pub(crate) fn apply_memory_limit(config: &mut NodeConfig, system_limit_bytes: Op
 /// Gives the node's tables a quarter of `limits.memory_mib`.
 pub(crate) fn compute_table_scale(limits: &LimitConfig, worker_count: usize) -> TableScale {
     TableScale::new(get_limit_bytes(limits) / 4, worker_count)
+}
+
+/// Returns the bytes for large responses: an eighth of `limits.memory_mib`, and at least the largest one.
+pub(crate) fn compute_response_budget(limits: &LimitConfig) -> usize {
+    let budget_bytes = usize::try_from(get_limit_bytes(limits) / 8).unwrap_or(usize::MAX);
+    budget_bytes.clamp(2 * MAX_REPLY_BYTES, Semaphore::MAX_PERMITS)
 }
 
 fn get_limit_bytes(limits: &LimitConfig) -> u64 {

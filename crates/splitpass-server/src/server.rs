@@ -14,7 +14,7 @@ use splitpass_protocol::store::Store;
 use splitpass_store::DiskStore;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::audit_log::AuditLog;
 use crate::check::check_start;
@@ -22,7 +22,7 @@ use crate::cluster_watch::watch_cluster;
 use crate::datagrams::{Receiver, SOCKETS_PER_RECEIVER, WORKERS_PER_RECEIVER};
 use crate::environment::SystemEnvironment;
 use crate::files::{Credentials, build_store_options, load_cluster};
-use crate::https::serve_clients;
+use crate::https::{bind_client_listeners, serve_clients};
 use crate::ingress::{MAX_NEW_REQUEST_COUNT, serve_queue};
 use crate::load_samples::sample_load;
 use crate::monitoring::{Metrics, serve_monitoring};
@@ -31,8 +31,8 @@ use crate::relay_link::RelayLinks;
 use crate::runtimes::{Executors, Runtimes, count_default_workers};
 use crate::shutdown::Shutdown;
 use crate::sockets::{
-    BACKLOG, ConnectionLimit, bind_datagram_sockets, bind_listener, bind_listeners,
-    register_listener, reserve_client_descriptors,
+    BACKLOG, ConnectionLimit, bind_datagram_sockets, bind_listener, register_listener,
+    reserve_client_descriptors,
 };
 use crate::tls::TlsContext;
 use crate::{NodeConfig, PeerClient, ServerError, memory};
@@ -49,6 +49,8 @@ pub(crate) struct Server {
     pub(crate) store: Arc<DiskStore>,
     pub(crate) tls: watch::Sender<Arc<TlsContext>>,
     pub(crate) client_connections: Arc<ConnectionLimit>,
+    /// One permit for each byte of the large responses that are being sent.
+    pub(crate) free_response_bytes: Semaphore,
     pub(crate) new_requests: Arc<ConnectionLimit>,
     pub(crate) admission: Admission<Job<Self>>,
     pub(crate) worker_wakeups: Vec<Notify>,
@@ -130,7 +132,7 @@ impl Server {
 
         // Until here connections are refused, which clients and peers handle faster than silence.
         let worker_count = executors.workers.len();
-        let client_listeners = bind_listeners(config.listen.client, worker_count, BACKLOG)?;
+        let client_listeners = bind_client_listeners(config.listen.client, worker_count, BACKLOG)?;
         let datagram_sockets = (executors.workers.iter().step_by(WORKERS_PER_RECEIVER))
             .map(|worker| {
                 Ok((worker, bind_datagram_sockets(config.listen.client, SOCKETS_PER_RECEIVER)?))
@@ -170,6 +172,7 @@ impl Server {
 
         let server = Arc::new(Self {
             client_connections: ConnectionLimit::new(max_connections),
+            free_response_bytes: Semaphore::new(memory::compute_response_budget(&config.limits)),
             new_requests: ConnectionLimit::new(table_scale.scale_capacity(MAX_NEW_REQUEST_COUNT)),
             admission: Admission::new(AdmissionParameters {
                 node: (config.operator, config.node),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::{Method, Request, StatusCode, header};
+use http::{HeaderValue, Method, Request, StatusCode, header};
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Incoming};
 use hyper::server::conn::http1;
@@ -21,7 +21,7 @@ use splitpass_protocol::transport::{
     RequestPacket,
 };
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{SemaphorePermit, mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_util::io::InspectReader;
 
@@ -41,6 +41,8 @@ use crate::server::Server;
 const VERSION_1_PATH: &str = "/v1/request";
 /// hyper stops reading an incomplete head at this length.
 const MAX_BUFFER_BYTES: usize = 2 * MAX_HEAD_BYTES;
+/// A longer body exceeds a connection's share of the memory limit. Only `cluster.json` can be that long.
+const MAX_UNCOUNTED_BODY_BYTES: u64 = 32 << 10;
 /// How long input is discarded after the last response. Closing a socket with unread input resets
 /// it, and the client may then lose that response.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -61,6 +63,8 @@ struct Connection<'a> {
     phase: Mutex<Phase>,
     /// The input of [`Phase::ReceivingHead`].
     head: Mutex<Vec<u8>>,
+    /// Held from a large response until hyper has freed its buffer.
+    response_permit: Mutex<Option<SemaphorePermit<'a>>>,
 }
 
 #[derive(Clone, Copy)]
@@ -83,7 +87,13 @@ pub(super) async fn serve_requests(
 ) {
     server.metrics.record_connection(ConnectionResult::Established);
     let phase = Mutex::new(Phase::Idle { since: Instant::now() });
-    let connection = &Connection { server, peer: Mutex::new(peer), phase, head: Mutex::default() };
+    let connection = &Connection {
+        server,
+        peer: Mutex::new(peer),
+        phase,
+        head: Mutex::default(),
+        response_permit: Mutex::default(),
+    };
     let mut refusal_status = None;
     let filter = RefusalFilter { stream: &mut stream, status: &mut refusal_status };
     let input = InspectReader::new(filter, |bytes: &[u8]| connection.record_input(bytes));
@@ -99,6 +109,7 @@ pub(super) async fn serve_requests(
         result = serve => Some(result.is_ok()),
         () = connection.wait_for_timeout() => None,
     };
+    *connection.response_permit.lock() = None;
     let last_response = match (is_complete, refusal_status, *connection.phase.lock()) {
         (Some(true), ..) => None,
         (_, Some(status), _) => Some(build_head_error(status)),
@@ -165,11 +176,27 @@ impl Connection<'_> {
         *self.head.lock() = Vec::new();
         let deadline = start_time + self.server.config.limits.get_request_timeout();
         let page_origin = request.headers().get(header::ORIGIN).cloned();
-        let mut response =
-            self.route_request(request, deadline).await.unwrap_or_else(|error| *error);
+        let result = self.route_request(request, deadline).await;
+        let mut response = self.limit_large_response(result.unwrap_or_else(|error| *error));
         add_cors_headers(&mut response, &self.server.config.cors_origins, page_origin);
         *self.phase.lock() = Phase::Idle { since: Instant::now() };
         Ok(response)
+    }
+
+    /// Counts a large `response` against the node's budget, or replaces it with a refusal.
+    fn limit_large_response(&self, mut response: Response) -> Response {
+        let body_bytes = response.body().size_hint().lower();
+        if body_bytes <= MAX_UNCOUNTED_BODY_BYTES {
+            return response;
+        }
+        let permit_count = u32::try_from(body_bytes).unwrap_or(u32::MAX);
+        let Ok(permit) = self.server.free_response_bytes.try_acquire_many(permit_count) else {
+            return build_error(StatusCode::SERVICE_UNAVAILABLE, Hint::Overloaded);
+        };
+        *self.response_permit.lock() = Some(permit);
+        // hyper keeps the capacity of its write buffer for as long as the connection is open.
+        response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+        response
     }
 
     async fn route_request(

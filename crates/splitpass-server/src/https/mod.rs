@@ -7,7 +7,7 @@ pub(crate) mod proxy;
 mod response;
 
 use std::io::{self, ErrorKind};
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,17 +26,36 @@ use self::client_hello::{peek_protocol, wait_for_protocol};
 use self::connection::{Peer, serve_requests};
 use self::proxy::read_proxy_header;
 
+use crate::ServerError;
 use crate::monitoring::ConnectionResult;
 use crate::server::Server;
-use crate::sockets::{ConnectionPermit, accept_connection, is_closed_by_peer};
+use crate::sockets::{ConnectionPermit, accept_connection, bind_listeners, is_closed_by_peer};
 
 /// The first byte of a TLS handshake. No HTTP request begins with it.
 const TLS_HANDSHAKE_RECORD: u8 = 22;
+/// Of a connection's unread input, and of its unsent output. By default the kernel keeps megabytes.
+const SOCKET_QUEUE_BYTES: u32 = 16 << 10;
 
 /// A connection that has a slot, and has not begun its handshake.
 struct Accepted {
     socket: TcpStream,
     permit: ConnectionPermit,
+}
+
+/// As [`bind_listeners`], and bounds the kernel's buffers of each accepted connection.
+pub fn bind_client_listeners(
+    address: SocketAddr,
+    count: usize,
+    backlog: i32,
+) -> Result<Vec<std::net::TcpListener>, ServerError> {
+    let listeners = bind_listeners(address, count, backlog)?;
+    for socket in listeners.iter().map(SockRef::from) {
+        socket.set_recv_buffer_size(SOCKET_QUEUE_BYTES as usize).map_err(ServerError::Runtime)?;
+        // A small send buffer would also bound the bytes in flight, and so slow a large download.
+        #[cfg(target_os = "linux")]
+        socket.set_tcp_notsent_lowat(SOCKET_QUEUE_BYTES).map_err(ServerError::Runtime)?;
+    }
+    Ok(listeners)
 }
 
 /// Serves the connections of `listener` on the calling worker.

@@ -88,6 +88,13 @@ impl RawConnection {
         self
     }
 
+    /// Sends as much of `bytes` as the socket accepts without blocking.
+    pub fn send_until_blocked(&mut self, bytes: &[u8]) {
+        let stream = self.stream.get_mut();
+        stream.sock.set_nonblocking(true).unwrap();
+        let _ = stream.write_all(bytes);
+    }
+
     pub fn open_channel(&self) -> RawChannel {
         RawChannel::open(&self.cluster, self.operator)
     }
@@ -233,4 +240,13 @@ pub fn read_peak_resident_bytes(process_id: u32) -> usize {
     let status = std::fs::read_to_string(format!("/proc/{process_id}/status")).unwrap();
     let value = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
     value.trim_end_matches("kB").trim().parse::<usize>().unwrap() << 10
+}
+
+/// Returns the bytes that wait in the TCP sockets whose local port is `port`.
+pub fn count_socket_bytes(port: u16) -> usize {
+    let (table, suffix) =
+        (std::fs::read_to_string("/proc/net/tcp").unwrap(), format!(":{port:04X}"));
+    let rows = table.lines().map(|line| line.split_whitespace().collect::<Vec<_>>());
+    let queues = rows.filter(|row| row[1].ends_with(&suffix)).flat_map(|row| row[4].split(':'));
+    queues.map(|length| usize::from_str_radix(length, 16).unwrap()).sum()
 }

@@ -14,7 +14,7 @@ use splitpass_protocol::{NodeId, OperatorIndex};
 use splitpass_testkit::TestCluster;
 
 use crate::operations::PASSWORD;
-use crate::raw_http::read_peak_resident_bytes;
+use crate::raw_http::{count_socket_bytes, read_peak_resident_bytes};
 use crate::relay::{read_relay_metric, run_relayed};
 
 const LIMIT_MIB: usize = 256;
@@ -22,15 +22,6 @@ const LIMIT_MIB: usize = 256;
 const CONNECTION_COUNT: usize = 4096;
 /// How often each connection fills its buffer.
 const PASS_COUNT: usize = 20;
-
-/// Returns the bytes that wait in the TCP sockets whose local port is `port`.
-fn count_socket_bytes(port: u16) -> usize {
-    let (table, suffix) =
-        (std::fs::read_to_string("/proc/net/tcp").unwrap(), format!(":{port:04X}"));
-    let rows = table.lines().map(|line| line.split_whitespace().collect::<Vec<_>>());
-    let queues = rows.filter(|row| row[1].ends_with(&suffix)).flat_map(|row| row[4].split(':'));
-    queues.map(|length| usize::from_str_radix(length, 16).unwrap()).sum()
-}
 
 /// Returns a nonblocking socket with small buffers, or `None` if the relay refuses it.
 fn open_connection(address: SocketAddr) -> Option<Socket> {
