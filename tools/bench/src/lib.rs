@@ -11,6 +11,7 @@ pub mod check;
 mod cluster_file;
 pub mod hosts;
 pub mod load;
+pub mod one_node;
 pub mod preload;
 pub mod report;
 mod shard;

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
-use splitpass_bench::{audit, chaos, check, hosts, load, preload, report, stall, table};
+use splitpass_bench::{audit, chaos, check, hosts, load, one_node, preload, report, stall, table};
 use splitpass_compare::node;
 
 /// Load generator and benchmarks for Splitpass.
@@ -17,6 +17,8 @@ enum Command {
     Preload(preload::Arguments),
     /// Send open-loop load to preloaded accounts and verify every result.
     Load(Box<load::Arguments>),
+    /// Log in at the first operator alone, to measure its saturated node.
+    OneNode(one_node::Arguments),
     /// Send whole OpenID Connect logins to a login service and verify every ID token.
     Oidc(Box<load::oidc::Arguments>),
     /// Combine the result files of the generators of one run.
@@ -51,6 +53,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
     match command {
         Command::Preload(arguments) => preload::run(arguments).map(|()| ExitCode::SUCCESS),
         Command::Load(arguments) => load::run(*arguments),
+        Command::OneNode(arguments) => one_node::run(&arguments).map(|()| ExitCode::SUCCESS),
         Command::Oidc(arguments) => load::oidc::run(*arguments),
         Command::Merge(arguments) => report::merge::run(arguments),
         Command::Plan(arguments) => hosts::plan::run(&arguments).map(|()| ExitCode::SUCCESS),

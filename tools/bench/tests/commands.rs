@@ -55,6 +55,18 @@ fn assert_all_ok(latencies: &Value, expected_count: u64) {
 }
 
 #[test]
+fn one_node_completes_logins_of_preloaded_accounts_and_rejects_other_credentials() {
+    let cluster = TestCluster::start();
+    assert_preload(&cluster, "--bulk --accounts 200 --seed 1", 200, 0);
+    let arguments = "one-node --accounts 200 --logins 20 --concurrency 1 --seed";
+    let stdout = run_bench(&cluster, &format!("{arguments} 1")).assert_success().stdout;
+    let counts: Value = serde_json::from_str(stdout.lines().last().unwrap()).unwrap();
+    assert!(counts["ok_count"].as_u64() > Some(0), "{counts}");
+    let output = run_bench(&cluster, &format!("{arguments} 2"));
+    assert!(output.stderr.contains("envelope does not open"), "{}", output.stderr);
+}
+
+#[test]
 fn runs_with_changes_repeat_against_one_preload() {
     let cluster = TestCluster::start();
     assert_preload(&cluster, "--accounts 30 --seed 1", 30, 0);

@@ -1,7 +1,6 @@
 //! The attempts to confirm a password from [`Evidence`].
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use curve25519_dalek::Scalar;
@@ -10,10 +9,7 @@ use itertools::{Itertools as _, iproduct};
 use serde::Serialize;
 use sha2::{Digest as _, Sha256, Sha512};
 use splitpass_client_core::{Password, Username};
-use splitpass_crypto::{
-    Answer, ClientLogin, ExchangeKey, Ke2, SealedShare, Share, StartJob, Zeroizing, evaluate_batch,
-    stretch,
-};
+use splitpass_crypto::{Answer, SealedShare, Share, stretch};
 use splitpass_node::records::{LoginCredential, LoginRecord, decode_sealed_shares};
 use splitpass_protocol::cluster::Cluster;
 use splitpass_protocol::context::build_share_context;
@@ -23,6 +19,7 @@ use splitpass_protocol::{AccountId, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 use super::account_key::search_account_key;
 use super::evidence::Evidence;
+use crate::accounts::start_login;
 
 /// The result of one search.
 #[derive(Serialize)]
@@ -80,7 +77,7 @@ pub(super) fn search_password(
         let mut is_confirmed = [word.as_bytes(), &input].into_iter().any(|value| {
             [value, &Sha256::digest(value), &Sha512::digest(value)[..32]].into_iter().any(is_stored)
         });
-        let (login, mut ke2) = start_login(cluster, &input, &credential)?;
+        let (login, mut ke2) = start_login(cluster, &input, credential.header.record)?;
         let blinded = CompressedRistretto(login.get_ke1().get_blinded_element().0).decompress();
         let blinded = blinded.context("the blinded element is invalid")?;
         for key in &keys {
@@ -168,29 +165,6 @@ fn list_candidate_keys(shares: &BTreeMap<u8, Scalar>, evidence: &Evidence) -> Ve
         );
     }
     keys
-}
-
-/// Returns a login with `oprf_input`, and an answer that holds the account's masked envelope.
-fn start_login(
-    cluster: &Cluster,
-    oprf_input: &[u8],
-    credential: &LoginCredential,
-) -> Result<(ClientLogin, Ke2)> {
-    let (rng, cluster_id) = (&mut rand::rng(), cluster.get_id().0);
-    let server_key = Arc::new(ExchangeKey::generate(rng));
-    let server_keys = [server_key.get_public_key(); OPERATOR_COUNT];
-    let login = ClientLogin::start(oprf_input, &cluster_id, &server_keys, rng)?;
-    let job = StartJob {
-        ke1: *login.get_ke1(),
-        share: Share::from_bytes(&[1; Share::LENGTH])?,
-        oprf_context: Vec::new(),
-        record: credential.header.record,
-        opaque_context: Vec::new(),
-        server_key,
-        cluster_id,
-        seed: Zeroizing::new(rand::random()),
-    };
-    Ok((login, evaluate_batch(&[job]).remove(0)?.ke2))
 }
 
 /// Returns the value at `x` of the polynomial of lowest degree through `points`.

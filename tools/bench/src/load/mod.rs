@@ -25,6 +25,7 @@ use anyhow::{Context, Result, ensure};
 
 pub use self::generator::Generator;
 pub(crate) use self::platform::create_platform;
+pub(crate) use self::selection::AccountSelector;
 pub(crate) use self::workload::MAX_ACCOUNT_COUNT;
 pub use self::workload::{
     Botnet, Connections, Mix, Network, Popularity, Returning, Step, Transport, Workload,
