@@ -3,6 +3,7 @@
 //! `scripts/fuzz` runs them under libFuzzer, and this crate's tests on mutations of their seeds.
 
 mod node;
+mod seeds;
 
 use std::fmt::Debug;
 
@@ -29,6 +30,8 @@ use splitpass_protocol::transport::{RelayRequest, RelayResponse, ReplyPacket, Re
 use splitpass_protocol::{ClusterId, OperatorIndex, Timestamp};
 use splitpass_server::{AdminRequest, AdminResponse, fuzzing};
 use splitpass_store::log_format::{BLOCK_BYTES, GroupBuilder, LogReplay};
+
+pub use self::seeds::write_seeds;
 
 const STORE_ID: u64 = 7;
 

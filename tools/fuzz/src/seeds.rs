@@ -1,15 +1,16 @@
-//! Writes the seeds of each fuzz target to a subdirectory of the given directory.
+//! The corpus from which libFuzzer starts.
 
-use std::path::PathBuf;
+use std::path::Path;
 
 use rand::SeedableRng as _;
 use rand_chacha::ChaCha8Rng;
-use splitpass_fuzz::TARGETS;
+
+use crate::TARGETS;
 
 const SEED_COUNT: u64 = 300;
 
-fn main() -> std::io::Result<()> {
-    let root = PathBuf::from(std::env::args_os().nth(1).expect("usage: splitpass-fuzz DIRECTORY"));
+/// Writes the seeds of each target to the subdirectory of `root` that has the target's name.
+pub fn write_seeds(root: &Path) -> std::io::Result<()> {
     for target in TARGETS {
         let directory = root.join(target.name);
         std::fs::create_dir_all(&directory)?;
