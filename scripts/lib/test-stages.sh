@@ -27,9 +27,11 @@ build_tests() {
 
 # About four minutes of random fault scenarios, whatever the number of cores.
 run_simulator() {
-    cargo build --profile simulation --package splitpass-sim
-    nice "$target_directory/simulation/splitpass-sim" --count $((200 * $(getconf _NPROCESSORS_ONLN)))
-    nice "$target_directory/simulation/splitpass-sim" --account-keys --count $((20 * $(getconf _NPROCESSORS_ONLN)))
+    cargo build --profile simulation --package splitpass-sim --features sweep
+    # The lowest priority, so that it uses the cores that the builds' serial steps leave idle, and delays none.
+    local simulator=(nice -n 19 "$target_directory/simulation/splitpass-sim")
+    "${simulator[@]}" --count $((200 * $(getconf _NPROCESSORS_ONLN)))
+    "${simulator[@]}" --account-keys --count $((20 * $(getconf _NPROCESSORS_ONLN)))
 }
 
 start_virtual_time_tests() {

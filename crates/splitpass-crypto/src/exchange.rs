@@ -6,6 +6,7 @@ use rand_core::CryptoRng;
 use zeroize::Zeroizing;
 
 use crate::backend::{Base, GroupBatch};
+use crate::memoization::memoize;
 use crate::opaque::derive_private_key;
 use crate::secret::{draw_bytes, redact_debug};
 use crate::{CryptoError, Element, SymmetricKey, compute_digest};
@@ -22,7 +23,8 @@ redact_debug!(ExchangeKey);
 
 /// Checks that `element` is canonical and not the identity. `name` appears in the error.
 pub fn validate_element(element: &Element, name: &'static str) -> Result<(), CryptoError> {
-    let is_valid = element.0 != [0; 32] && CompressedRistretto(element.0).decompress().is_some();
+    let validate = || element.0 != [0; 32] && CompressedRistretto(element.0).decompress().is_some();
+    let is_valid = memoize("validate_element", || element, validate);
     is_valid.then_some(()).ok_or(CryptoError::InvalidElement(name))
 }
 

@@ -21,6 +21,7 @@ mod exchange;
 mod fake;
 mod hash;
 mod inherited_key;
+mod memoization;
 mod opaque;
 mod operator;
 mod oprf;

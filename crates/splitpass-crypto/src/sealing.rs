@@ -7,6 +7,7 @@ use rand_core::CryptoRng;
 use zeroize::Zeroizing;
 
 use crate::backend::{OpenJob, SealJob, open_all, seal_all};
+use crate::memoization::memoize;
 use crate::secret::{draw_bytes, redact_debug};
 use crate::wire::get_array;
 use crate::{CryptoError, OPERATOR_COUNT, PublicSealingKey, SealedShare, Share};
@@ -32,7 +33,8 @@ redact_debug!(SealingKey);
 /// Checks that `key` has large order. [`seal`] and [`seal_shares`] fail for every other key.
 pub fn validate_sealing_key(key: &PublicSealingKey) -> Result<(), CryptoError> {
     // The cofactors of the curve and of its twist both divide 8.
-    let multiple = MontgomeryPoint(key.0).mul_bits_be([true, false, false, false].into_iter());
+    let multiply = || MontgomeryPoint(key.0).mul_bits_be([true, false, false, false].into_iter());
+    let multiple = memoize("validate_sealing_key", || key, multiply);
     (multiple.0 != [0; 32]).then_some(()).ok_or(CryptoError::InvalidPublicSealingKey)
 }
 

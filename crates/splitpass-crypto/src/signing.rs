@@ -7,6 +7,7 @@ use ed25519_dalek::hazmat::ExpandedSecretKey;
 use rand_core::CryptoRng;
 use zeroize::Zeroizing;
 
+use crate::memoization::memoize;
 use crate::secret::{draw_bytes, redact_debug};
 use crate::{CryptoError, PublicSigningKey, Signature, backend};
 
@@ -60,7 +61,10 @@ pub fn sign_batch(jobs: &[SignJob]) -> Vec<Signature> {
 /// Returns whether each signature is valid. Equals [`VerifyingKey::verify`] per job, but is faster.
 #[must_use]
 pub fn verify_batch(jobs: &[VerifyJob<'_>]) -> Vec<bool> {
-    backend::verify_all(jobs)
+    let list_inputs = || {
+        Vec::from_iter(jobs.iter().map(|it| (it.key.get_public_key(), it.message, it.signature)))
+    };
+    memoize("verify_batch", list_inputs, || backend::verify_all(jobs))
 }
 
 impl SigningKey {
@@ -133,15 +137,17 @@ impl Clone for SigningKey {
 impl VerifyingKey {
     /// Parses `public_key`, rejecting points off the curve and points of small order.
     pub fn parse(public_key: &PublicSigningKey) -> Result<Self, CryptoError> {
-        ed25519_dalek::VerifyingKey::from_bytes(&public_key.0)
-            .ok()
-            .filter(|key| !key.is_weak())
-            .map(|dalek_key| Self {
-                dalek_key,
-                #[cfg(target_arch = "x86_64")]
-                tables: Arc::default(),
-            })
-            .ok_or(CryptoError::InvalidPublicSigningKey)
+        let parse = || {
+            ed25519_dalek::VerifyingKey::from_bytes(&public_key.0)
+                .ok()
+                .filter(|key| !key.is_weak())
+                .map(|dalek_key| Self {
+                    dalek_key,
+                    #[cfg(target_arch = "x86_64")]
+                    tables: Arc::default(),
+                })
+        };
+        memoize("parse", || public_key, parse).ok_or(CryptoError::InvalidPublicSigningKey)
     }
 
     /// Returns the key's encoding.
@@ -153,9 +159,12 @@ impl VerifyingKey {
     ///
     /// This builds no table, so it suits a key that is used once, such as a device key.
     pub fn verify(&self, message: &[u8], signature: &Signature) -> Result<(), CryptoError> {
-        self.dalek_key
-            .verify_strict(message, &ed25519_dalek::Signature::from_bytes(&signature.0))
-            .map_err(|_| CryptoError::InvalidSignature)
+        let verify = || {
+            self.dalek_key
+                .verify_strict(message, &ed25519_dalek::Signature::from_bytes(&signature.0))
+                .map_err(|_| CryptoError::InvalidSignature)
+        };
+        memoize("verify", || (self.get_public_key(), message, signature), verify)
     }
 }
 

@@ -6,6 +6,8 @@ use std::process::ExitCode;
 use clap::Parser;
 use itertools::Itertools as _;
 use rayon::prelude::*;
+#[cfg(feature = "sweep")]
+use splitpass_allocator as _;
 use splitpass_history::{Excuse, check_without};
 use splitpass_sim::attack::run_attack;
 use splitpass_sim::scenario::{
@@ -48,7 +50,8 @@ fn main() -> ExitCode {
     let arguments @ Arguments { seed, count, .. } = Arguments::parse();
     // A scenario's futures need nearly all of the default 2 MiB.
     rayon::ThreadPoolBuilder::new().stack_size(8 << 20).build_global().expect("no pool exists yet");
-    let seeds = (seed..seed.saturating_add(count)).into_par_iter();
+    // Each thread takes one seed at a time, because a few seeds take ten times as long as most.
+    let seeds = (seed..seed.saturating_add(count)).par_bridge();
     let counts =
         seeds.map(|seed| run_seed(&arguments, seed)).reduce(Counts::new, |mut total, counts| {
             counts.into_iter().for_each(|(name, count)| *total.entry(name).or_default() += count);

@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
+use foldhash::HashMap;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::{RngExt as _, SeedableRng as _};
@@ -35,9 +36,11 @@ pub struct Scheduler {
 struct State {
     now: Duration,
     last_id: u64,
-    tasks: BTreeMap<u64, Task>,
+    tasks: HashMap<u64, Task>,
     ready_tasks: Vec<u64>,
-    timers: BTreeMap<(Duration, u64), Waker>,
+    timers: BTreeMap<TimerKey, Waker>,
+    /// The timer that has last been removed from `timers` at its deadline.
+    fired_timer: TimerKey,
     /// Tasks that became ready while their process was paused.
     paused_processes: BTreeMap<ProcessId, Vec<u64>>,
     killed_processes: BTreeSet<ProcessId>,
@@ -46,9 +49,12 @@ struct State {
 struct Task {
     process: ProcessId,
     /// `None` while the task is being polled.
-    future: Option<BoxFuture<'static, ()>>,
-    waker: Waker,
+    future: Option<(BoxFuture<'static, ()>, Waker)>,
 }
+
+/// Orders timers by deadline and then by creation. One integer compares faster than a tuple.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct TimerKey(u128);
 
 struct TaskWaker {
     scheduler: Weak<Scheduler>,
@@ -58,7 +64,9 @@ struct TaskWaker {
 /// Completes at a virtual time.
 pub struct Sleep {
     scheduler: Arc<Scheduler>,
-    key: (Duration, u64),
+    key: TimerKey,
+    /// The waker that [`State::timers`] has had since the last poll.
+    waker: Option<Waker>,
 }
 
 impl Scheduler {
@@ -96,7 +104,8 @@ impl Scheduler {
         let mut state = self.state.lock();
         Sleep {
             scheduler: Arc::clone(self),
-            key: (state.now.saturating_add(duration), state.allocate_id()),
+            key: TimerKey::new(state.now.saturating_add(duration), state.allocate_id()),
+            waker: None,
         }
     }
 
@@ -112,7 +121,7 @@ impl Scheduler {
             let task_id = state.allocate_id();
             state.tasks.insert(
                 task_id,
-                Task { process, future: Some(future), waker: self.create_waker(task_id) },
+                Task { process, future: Some((future, self.create_waker(task_id))) },
             );
             state.ready_tasks.push(task_id);
         }
@@ -135,8 +144,9 @@ impl Scheduler {
         let mut state = self.state.lock();
         state.killed_processes.insert(process);
         state.paused_processes.remove(&process);
-        let tasks: Vec<_> = state.tasks.extract_if(.., |_, task| task.process == process).collect();
-        // Destructors wake other tasks, which takes the lock.
+        let tasks: BTreeMap<_, _> =
+            state.tasks.extract_if(|_, task| task.process == process).collect();
+        // Destructors wake other tasks, which takes the lock. Their order must be deterministic.
         drop(state);
         drop(tasks);
     }
@@ -144,7 +154,7 @@ impl Scheduler {
     /// Drops every task, which breaks the reference cycles between tasks and the scheduler.
     pub(crate) fn shut_down(&self) {
         loop {
-            let tasks = std::mem::take(&mut self.state.lock().tasks);
+            let tasks: BTreeMap<_, _> = self.state.lock().tasks.drain().collect();
             if tasks.is_empty() {
                 return;
             }
@@ -178,9 +188,10 @@ impl Scheduler {
                 }
             }
             let mut state = self.state.lock();
-            let ((deadline, _), timer) =
+            let (key, timer) =
                 state.timers.pop_first().expect("deadlock: no task or timer is pending");
-            state.now = state.now.max(deadline);
+            state.now = state.now.max(key.get_deadline());
+            state.fired_timer = key;
             drop(state);
             timer.wake();
         }
@@ -207,12 +218,12 @@ impl Scheduler {
             if let Some(deferred_tasks) = state.paused_processes.get_mut(&task.process) {
                 return deferred_tasks.push(task_id);
             }
-            (task.future.take().expect("block_on is not reentrant"), task.waker.clone())
+            task.future.take().expect("block_on is not reentrant")
         };
         let is_pending = future.as_mut().poll(&mut Context::from_waker(&waker)).is_pending();
         let mut state = self.state.lock();
         match state.tasks.get_mut(&task_id) {
-            Some(task) if is_pending => task.future = Some(future),
+            Some(task) if is_pending => task.future = Some((future, waker)),
             _ => {
                 state.tasks.remove(&task_id);
                 drop(state);
@@ -229,8 +240,22 @@ impl State {
     }
 }
 
+impl TimerKey {
+    fn new(deadline: Duration, id: u64) -> Self {
+        Self(deadline.as_nanos().min(u64::MAX.into()) << 64 | u128::from(id))
+    }
+
+    fn get_deadline(self) -> Duration {
+        Duration::from_nanos((self.0 >> 64) as u64)
+    }
+}
+
 impl Wake for TaskWaker {
     fn wake(self: Arc<Self>) {
+        self.wake_by_ref();
+    }
+
+    fn wake_by_ref(self: &Arc<Self>) {
         if let Some(scheduler) = self.scheduler.upgrade() {
             scheduler.state.lock().ready_tasks.push(self.task_id);
         }
@@ -241,20 +266,30 @@ impl Future for Sleep {
     type Output = ();
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
-        let mut state = self.scheduler.state.lock();
-        if state.now >= self.key.0 {
+        let Self { scheduler, key, waker } = self.get_mut();
+        let mut state = scheduler.state.lock();
+        if state.now >= key.get_deadline() {
+            if state.fired_timer == *key {
+                drop(state);
+                *waker = None;
+            }
             return Poll::Ready(());
         }
-        let previous_waker = state.timers.insert(self.key, context.waker().clone());
-        drop(state);
-        drop(previous_waker);
+        if !waker.as_ref().is_some_and(|it| it.will_wake(context.waker())) {
+            let previous_waker = state.timers.insert(*key, context.waker().clone());
+            drop(state);
+            drop(previous_waker);
+            *waker = Some(context.waker().clone());
+        }
         Poll::Pending
     }
 }
 
 impl Drop for Sleep {
     fn drop(&mut self) {
-        let waker = self.scheduler.state.lock().timers.remove(&self.key);
-        drop(waker);
+        if self.waker.is_some() {
+            let waker = self.scheduler.state.lock().timers.remove(&self.key);
+            drop(waker);
+        }
     }
 }
