@@ -1,7 +1,7 @@
 # Five operators of 200 nodes
 
 **Goal.** Such a cluster goes through 1,000 moves and a key rotation under checked load, a node's idle cost does not grow, a browser downloads at most 30 KB of `cluster.json`,
-and the default partitions are within 5% of equal. `scripts/measure-large-cluster 200` does the first two. **It has only run with 10 nodes per operator,** so those two are not shown.
+and the default partitions are within 5% of equal. `scripts/measure-large-cluster 200` does the first two. **With 200 nodes per operator it has only reached the first 509 moves,** without a usable load.
 
 ## Ten nodes per operator
 
@@ -14,8 +14,38 @@ One run on a machine that was busy with builds, with 1,024 partitions, 100,000 a
 | They return: 57 moves of 1,024 partitions in all | 75,000 of 75,000 logins |
 | One operator rotates its keys | 15,000 of 15,000 logins |
 
-At that idle cost, 1,000 nodes need 8 cores and 18 GB. I expect the cost to rise somewhat: the maintenance loops visit every partition each second, and look its owner up by
-binary search. A unit test signs 1,000 placements, after which the chain is empty and the document as large as after one.
+A unit test signs 1,000 placements, after which the chain is empty and the document as large as after one.
+
+A second run at 84df5df1 had 4,096 partitions, on 24 cores whose load average was 80 to 170. It made 98 moves and the rotation without a wrong result, but only 87,680 of 103,500 logins succeeded. The script did not print
+their results or the generator's lag then, so the cause is unknown. It now prints both.
+
+## Two hundred nodes per operator
+
+Commit 84df5df1 on 32 cores, of which other jobs used about seven and steal took four. A first attempt, whose processes got about a third of the machine, was not ready after 100 s and was stopped.
+
+| Phase | Result |
+|---|---|
+| Start | All 1,000 nodes were ready after 8 s, with 20 or 21 partitions each. `cluster.json` had 11,341 bytes with gzip. |
+| Idle | 15.4 ms of CPU time a second, 21 MiB and 23 connection ends per node. Ten per operator had 10.0 and 16.0 ms in two runs, 22 MiB and 23. |
+| Preload | 100,000 accounts in 34 s |
+| A hundred nodes die | 509 moves. About 30 takeovers were retried, mostly because a peer lacked the placement. |
+| 500 logins/s meanwhile | **Failed.** Up to 1,500 threads were runnable, and the generator's two waited for a core 95% of the time. Its first 5 s had 199 logins, and no later one ended in time to be printed. The run was stopped. |
+
+One node ended with SIGABRT, reported while the script stopped the cluster. Its log was deleted, so the cause is unknown. The script now prints the nodes' errors. It also runs the nodes at the lowest priority, with 100 logins/s and 20,000 accounts.
+
+## The idle cost
+
+An idle node wakes about 260 times a second: 93 times in the background runtime, 55 in the worker, and 82 in three threads of the store that poll every 50 ms. The kernel takes 47% of its time. None of that depends on the cluster's size.
+
+About ten loops visit every partition each second. They looked up the owner's address where its identifier suffices, and the discovery of updates computed all statistics for one field.
+The table has the CPU time of node 1 of each operator, with no other node running, in ms a second. The four variants ran concurrently on three busy cores, three times.
+
+| Nodes per operator in `cluster.json` | Before | After |
+|---|---|---|
+| 10 | 17.3, 14.5, 14.9 | 17.2, 14.2, 14.0 |
+| 200 | 16.6, 14.4, 16.7 | 15.6, 13.5, 15.3 |
+
+**Wrong guess.** I expected those loops to make the cost grow with the cluster. The noise exceeds any growth.
 
 ## The document
 

@@ -48,7 +48,7 @@ async fn discover_updates(
 ) {
     for round in 0.. {
         tokio::time::sleep(DISCOVERY_INTERVAL).await;
-        let liveness = node.get_recovery_statistics().liveness;
+        let liveness = node.get_liveness();
         let peers = own_operator.iter_peers().map(|peer| liveness[peer.to_offset()]);
         // A node that has yet to send its first heartbeats lists no peer's nodes.
         let reachable_peers = peers.filter(|it| it.node_count == 0 || it.reachable_node_count > 0);

@@ -464,7 +464,8 @@ impl Node {
 
     /// Returns whether the shard map in `cluster` assigns `partition` to this node.
     pub(crate) fn is_assigned(&self, cluster: &Cluster, partition: Partition) -> bool {
-        cluster.get_owner(self.operator, partition).id == self.id
+        // Several loops ask this for every partition each second, so it looks up no address.
+        cluster.get_operator(self.operator).get_shard_map().get_owner(partition) == self.id
     }
 }
 

@@ -59,6 +59,14 @@ impl Node {
             && self.takeover.takeovers.is_durable()
     }
 
+    /// Returns the outcome of the last heartbeats, by operator offset.
+    pub fn get_liveness(&self) -> [OperatorLiveness; OPERATOR_COUNT] {
+        OperatorIndex::ALL.map(|operator| {
+            let (reachable_node_count, node_count) = self.ownership.links.count_nodes(operator);
+            OperatorLiveness { node_count, reachable_node_count }
+        })
+    }
+
     /// Returns the progress of takeovers, and the state of the clock and the peers.
     pub fn get_recovery_statistics(&self) -> RecoveryStatistics {
         let (state, takeovers) = (&self.ownership, &self.takeover.takeovers);
@@ -69,10 +77,7 @@ impl Node {
             fenced_partition_count: state.partitions.fence_count.load(SeqCst),
             rollback_count: state.positions.get_rollback_count(),
             is_time_trusted: self.get_trusted_time().is_ok(),
-            liveness: OperatorIndex::ALL.map(|operator| {
-                let (reachable_node_count, node_count) = state.links.count_nodes(operator);
-                OperatorLiveness { node_count, reachable_node_count }
-            }),
+            liveness: self.get_liveness(),
             ..RecoveryStatistics::default()
         };
         let cluster = self.get_cluster();
