@@ -191,8 +191,13 @@ impl<'a> Planner<'a> {
                 continue;
             };
             let LoadHistory { lag_s, health_s, connection_s, stability_s, .. } = source_report.load;
+            // All nodes lag briefly after a pause of their operator, which a staged copy can outlast.
+            let min_connection_s = self.policy.lag_s.saturating_mul(MILD_LAG_FACTOR);
+            let counts_brief_lag = report.load.connection_s >= min_connection_s;
             // A start or a pause ends the health too, but also the connection.
-            let has_lagged = lag_s > 0 || health_s < connection_s.min(self.policy.lag_s);
+            let has_lagged = self.is_slow(source_report)
+                || counts_brief_lag
+                    && (lag_s > 0 || health_s < connection_s.min(self.policy.lag_s));
             let is_return = self.entry.get_base_shard_map().get_owner(partition) == destination
                 && report.load.health_s >= self.policy.health_s;
             if !(has_lagged || is_return) || !self.is_movable(source, partition) {

@@ -184,6 +184,22 @@ fn only_complete_copies_are_switched_while_their_reason_persists() {
     }
 }
 
+/// Every node sheds while it catches up.
+#[test]
+fn copies_from_before_a_pause_are_switched_only_if_their_source_is_slow_again() {
+    for (connection_s, lag_s, health_s, expected_count) in
+        [(9, 8, 0, 0), (35, 0, 25, 0), (35, 30, 0, 4)]
+    {
+        let mut fixture = Fixture::new(2);
+        fixture.get_report(1).load = SLOW_LOAD;
+        fixture.stage_partitions(true);
+        fixture.get_report(1).load = LoadHistory { connection_s, lag_s, health_s, ..SLOW_LOAD };
+        fixture.get_report(2).load = LoadHistory { connection_s, health_s: 5, ..HEALTHY_LOAD };
+        let counts = fixture.plan_moves(&[]).moves.into_iter().map(|it| it.partitions.len());
+        assert_eq!(counts.sum::<usize>(), expected_count, "{connection_s}, {lag_s}");
+    }
+}
+
 #[test]
 fn partitions_that_two_balancers_have_staged_move_once_and_one_stays() {
     let mut fixture = Fixture::new(3);
