@@ -134,6 +134,10 @@ A third slow node left one range without a quorum. A dead node's siblings served
 
 The table's 850,000 missed writes were not found in the records: at five sampled times, the operators' totals were within two partitions of each other.
 
+A later run with these changes served 99.999% of the logins before the pause, and 93% in it. The starved nodes kept 227, 479 and 470 of their 683 partitions, because siblings were 75 to 88% busy.
+The paused operator's balancer switched 47 partitions 9 and 17 s after the pause. They had been staged 18 s before it, and any lag of the source sufficed for a switch, although all nodes lag while they catch up.
+For two minutes after a destination's start or pause, its copies are now switched only if the source counts as slow. Nodes also reported up to 144% utilization then, which was not examined.
+
 Not built: staging a dead node's partitions during the five minutes' wait. It would add up to the 120 s for which a copy is kept, but a restart that lasts minutes would then start copies.
 
 ## Limits

@@ -41,6 +41,28 @@ second and third, and the third repeats the second with them.
 The order costs a round trip to the fast operators, and only in a login that has a reservation and has already met a hint or 750 ms of silence.
 No change removes an entry or skips one, so the guess bound is as before.
 
+## Claims to an operator that is not yet known as slow
+
+The table has two seeds, and the test had one. On seeds 1 to 50, its two cases left 4 or 5 entries in 20 of 100 runs, where it permits 3.
+
+| Source, from the traces of ten such runs | Change |
+|---|---|
+| The lossy operator's reservation had come within 750 ms, so all three got their claims at once. The few copies that the backoff permits were lost. This was most of them. | An unanswered claim's datagram is repeated every 200 ms. |
+| A distant operator counted as slow too, and got its claim together with the lossy one. | The same. |
+| A slow operator evaluated 2.8 s after the timeout. The others' evaluations came after the cleanup had ended. | The cleanup waits 3 s for each claim that it sends. |
+
+| Version | Seeds | Runs above 3 entries: 30% served and 60% lost | All served and 85% lost |
+|---|---|---|---|
+| Before | 1 to 50 | 12 | 8 |
+| A copy per retransmission timeout | 1 to 50 | 2 | 3 |
+| A copy every 200 ms | 1 to 100 | 0 | 0 |
+
+The retransmission timeout failed because its round trip is measured from the first copy, so the losses raise it to 1 s. The test is unchanged, and two new ones force the first and the third source.
+No rule can exclude a fourth entry under random loss: at 85%, all 50 copies of a claim are lost once in 3,400 times. One run of the second version also showed a source that stays. A reservation ended
+before its claim, and the login then waited there with plain starts, although two operators had evaluated it.
+
+The copies reach only a node that has admitted the login, and a shedding hint stops them. Their cost in an overload of real processes was not measured. A client that has only a relay sends none.
+
 ## What stays
 
 - **Up to three entries from evaluations without a reservation.** A fast node cannot know that the others will shed the login. These throttle nothing.
