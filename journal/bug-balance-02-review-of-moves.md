@@ -69,7 +69,8 @@ Only the first has a test, which is expected to fail. The others were found by r
 
 - Fault 11 stays if B is down for the whole placement that names C, and the next one names B. A balancer chooses only a node that has its current placement, so that takes two balancers.
 - Faults 8 and 10 stay if the whole disk is lost, fault 12 after a restart of the returning owner, and fault 13 if two balancers list different losses and both then exit.
-- A suspect node may make a redirected move wait for a dead sibling that never had the partition.
+- The fixes of 8 and 10 can make a takeover wait for a dead sibling that never had the partition, until the attempts have expired. Another model reproduced that for a move whose destination
+  restarts as suspect, and for a backup that was taken while the partition was moved away. Four operators serve meanwhile.
 
 - A balancer lists only a direct predecessor as lost. If a linked node is dead, the takeover waits until its attempts have expired, while four operators serve.
 - Links have no age. After a redirected move, a claimant may wait for a node that served long ago, or import entries that a later owner had confirmed.
