@@ -5,7 +5,7 @@
 Does the service carry 30,000 whole logins, 10,000 refreshes and 30,000 userinfo calls a second, with 40 million accounts, one PostgreSQL primary, an operator paused and an instance killed?
 The goal is 99.99% and a p99 of 1 s. One machine cannot show what many instances cost a database.
 
-**No run met that, at any rate.** The most that got through was 19,300 logins and 13,200 other calls a second, with 96.5% of the logins. The changes at the end have not run on separate machines.
+**No run met that, at any rate.** The most that got through was 19,300 logins and 13,200 other calls a second, with 96.5% of the logins.
 
 ## Set-up
 
@@ -65,4 +65,22 @@ The generator chose instances at random, so each kept its full share and refused
 ## What stands in the way
 
 Four such vCPUs carry about 500 logins a second, so the peak needs about 250, best as few large instances. PostgreSQL used 5.95 cores and its tunnel 1.1 at 20,000 a second, and two thirds of that went to statements
-that longer batches avoid. So it should fit, but that is an estimate. I had planned 160 vCPUs from 1.3 ms and 45 packets per login; these machines took twice both.
+that longer batches avoid. So I estimated that it would fit. I had planned 160 vCPUs from 1.3 ms and 45 packets per login; these machines took twice both.
+
+## After those changes
+
+Commit d5968312 ran on 21 instances of 4 vCPUs, with the same operators and database size, and 64 generators of 4 vCPUs. The hosts were busy: the median machine of each role lost about half a core. No result was wrong.
+An earlier run's botnet had left accounts throttled, which failed about 0.065% of the logins in every row. I should have used fresh accounts: no row can show 99.99%.
+
+| Run | Logins; other calls a second | Logins that succeeded | p50; p99, ms | The database's steal, of 8 cores |
+|---|---|---|---|---|
+| A climb of 20 s per step, no faults | 3,000; 12,000 | 99.91% | 257; 733 | |
+| | 6,000; 12,000 | 99.94% | 301; 810 | |
+| | 9,000; 12,000 | 99.94% | 346; 2,876 | 1.4 |
+| 180 s, an operator paused, an instance killed | 6,000; 8,000 | 95.9% | 602; infinite | 3.8 |
+| 40 s, an operator paused | 12,000; 16,000 | 99.90% | 438; 1,824 | 0.4 |
+
+- **A slow instance no longer fails logins.** At 12,000 a second 48 of 480,000 were refused, where one instance had refused 2% at 10,000. One instance lost 2.1 cores in that run.
+- **The database's host decides the rest.** When it lost 3.8 cores, half that rate failed 8% for 90 s. At 12,000 a second PostgreSQL used 4.0 cores and its network 1.0, so 30,000 would not fit in the 8 that a machine of these runs can have.
+  I had estimated that it would.
+- The p99 was within 1 s only up to 6,000 logins a second, without faults.

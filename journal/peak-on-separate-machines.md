@@ -251,3 +251,44 @@ Cluster F had D's operators and 24 generators of 8 vCPUs. No host was chosen or 
 1. A machine's network is one thread, and a generator of 8 vCPUs nearly fills it. Do 64 generators of 4 vCPUs stop lagging?
 2. Are twelve nodes of 2 vCPUs per operator better than six of 4? They have twice the network threads, and fewer idle vCPUs to wake. Both layouts run alternately from the same generators.
 3. Do the balancer's later fixes relieve starved nodes, and replace a dead one in eight minutes? What are today's figures through relays, for a starved range and for a rebuild?
+
+## Sixth series: runs
+
+Cluster G had D's operators, a second set of twelve nodes of 2 vCPUs per operator, and 64 generators of 4 vCPUs. No host was chosen or left out. Both sets were preloaded at once, in 245 and 243 s.
+**The hosts became busier from run to run:** the median node's steal rose from 0.16 to 0.5 cores, and the median generator's from 0.19 to 0.79. No run had a wrong result or an excess guess.
+
+| Commit | Run | Succeeded | p50 | p99 | p99 in the pause | Worst 5 s | Connections per operation |
+|---|---|---|---|---|---|---|---|
+| 84df5df1 | **180 s, paused for 60** | **all 5,400,000** | 121 | **262** | **313** | 474 | 0.001 |
+| | The same, for the 40 generators that did not lag | all | 119 | 242 | 295 | 456 | |
+| | The same load on the nodes of 2 vCPUs | 97.4% | 142 | infinite | infinite | infinite | 0.068 |
+| | Two nodes of one range starved for 25 s of the pause | 96.1% | 139 | infinite | infinite | infinite | 0.099 |
+| | 270 s with balancers, three nodes of different ranges starved, paused for 50 | 98.6% | 150 | infinite | infinite | infinite | 0.039 |
+| | 500 s with balancers, one node killed and one wiped, no pause | all but 2 | 150 | 405 | | 3,175 | 0.001 |
+| d5968312 | 120 s through 16 relays of 4 vCPUs in one region | **11%** | infinite | infinite | infinite | infinite | 3.8 |
+| | Then 45 s through 32 relays of 2 vCPUs, paused | 99.1% | 382 | 9,624 | 9,624 | infinite | 1.26 |
+
+| The long run's pause | Half | 90% | Last |
+|---|---|---|---|
+| A start in a node: p50; p99, ms | 5; 20 | 20; 50 | 20; 100 |
+| Highest queueing delay, ms | 2.1 | 131 | 200 |
+| A node's computing (247 us per login), network, disk and idle time, cores | 1.23, 1.14, 0.06, 1.18 | | |
+| A node's steal, cores | 0.16 | 1.13 | 1.45 |
+| A generator's lag: p99 of its worst 5 s, ms | 6 | 66 | 145 |
+| A whole login's p99, by generator, ms | 301 | 332 | 421 |
+
+- **The gain over the fifth series is the generators', not the product's.** Its code differs little, and the generators that did not lag saw 252 and 272 then. The limit in the pause is 118 ms.
+- **One range made the tail.** In the pause, five ranges had a p99 of 211 to 289 ms, and the sixth 413. With one slow node among operators 2 to 4, two round trips to operator 5 already take 220 ms.
+- **Nodes of 2 vCPUs are worse.** I expected more network threads to help. A login cost 282 us in the node and 295 in its network, against 247 and 228, and only 0.36 cores were idle. One range lost its quorum. I ran each layout once, not alternately.
+- **The starved range** served 54%, and was still slow 20 s after the relief, against a target of 3. Steal cost a second range 2% of its logins. 738 correct logins were throttled.
+- **The balancer now moves partitions, and runs out of room.** One starved node went from 683 partitions to 227, and stopped shedding after 187 s. The other two kept about 475, because their siblings were 75 to 88% busy,
+  and steal slowed four more nodes. Before the pause 17 logins of 6 million failed, and in it 7%.
+- **The dead node was not replaced.** One move of 22 of its 683 partitions began after 439 s. Its siblings were slow or full. So 24 vCPUs leave no room for a sixth of the load.
+- **The rebuild** copied 14,224 accounts/s beside that load and the balancers' copies.
+- **Sixteen relays collapsed.** At 1,875 logins/s each, their machines' network took 1.5 to 1.8 cores. Clients then opened up to five connections per operation, which kept it saturated, while the relays used 0.37 cores.
+  Such relays had held in the third series, on quieter hosts and spread over three regions. The collapse left busy accounts throttled, which caused 12,831 of the next run's 15,382 failures.
+
+### What stands in the way
+
+A node's machine spends 475 us per login, and the hardware's limit is 84. Half of that is the machine's network, and the node's profile is flat. So 24 vCPUs leave under twice the headroom, and a host that takes a core
+makes its node slow. The target of 220 ms needs all 18 nodes of operators 2 to 4 to be fast, and no run on thirty shared machines has had that.
