@@ -310,7 +310,7 @@ impl Client {
         let result = match is_pooled {
             #[cfg(not(target_arch = "wasm32"))]
             true => {
-                crate::quorum_cache::collect_votes(&mut exchange, &request, read_vote, should_retry)
+                crate::quorum_check::collect_votes(&mut exchange, &request, read_vote, should_retry)
                     .await
             }
             _ => {

@@ -4,8 +4,9 @@
 //!
 //! 1. Values and traits: `input_error`, `input`, `error`, `storage`, `carriers`, `platform`,
 //!    `account_key`.
-//! 2. State: `delivery`, `documents`, `attempts`, `channels`, `shared`, `client`, `items`, `device`.
-//! 3. Requests: `operation`, `driver`, `exchange`, `quorum`, `cluster_update`.
+//! 2. State: `delivery`, `documents`, `attempts`, `channels`, `quorum_cache`, `shared`, `client`,
+//!    `items`, `device`.
+//! 3. Requests: `operation`, `driver`, `exchange`, `quorum`, `quorum_check`, `cluster_update`.
 //! 4. Protocols: `login`, `code_backup`, `key_transfer`, `write`, `refresh`.
 //! 5. The public operations: `recovery`, `flows`, `key_flows`.
 
@@ -46,6 +47,8 @@ mod policy;
 mod quorum;
 #[cfg(not(target_arch = "wasm32"))]
 mod quorum_cache;
+#[cfg(not(target_arch = "wasm32"))]
+mod quorum_check;
 mod raw;
 mod recovery;
 mod recovery_code;

@@ -17,7 +17,7 @@ const MAX_WAITER_COUNT: usize = 1 << 16;
 
 /// Bounds the checks in progress. Each timely one adds a slot, and each late one halves their number.
 #[derive(Clone)]
-pub(super) struct Window(Arc<Mutex<State>>);
+pub(crate) struct Window(Arc<Mutex<State>>);
 
 struct State {
     size: usize,
@@ -27,7 +27,7 @@ struct State {
 }
 
 /// One check's permission to send. Dropping it frees the slot and leaves the window's size unchanged.
-pub(super) struct Slot(Window);
+pub(crate) struct Slot(Window);
 
 impl Window {
     pub fn new() -> Self {
