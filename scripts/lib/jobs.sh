@@ -2,6 +2,7 @@
 # Runs commands concurrently, each with its output in target/jobs/NAME.log. A job prints only its result
 # and its test counts. If any has failed, the script fails, and its output ends with their logs' tails.
 
+shopt -s extglob
 declare -a job_names=() job_ids=() failed_job_names=()
 trap exit_with_report EXIT
 
@@ -21,13 +22,14 @@ start_job() {
     job_names+=("$1")
 }
 
-# Usage: wait_for_jobs [PREFIX]
-# Waits for the jobs whose names start with PREFIX, and records the failures.
+# Usage: wait_for_jobs [PATTERN]
+# Waits for the jobs whose names match the extended glob PATTERN, and records the failures.
 wait_for_jobs() {
     local index name result
     for index in "${!job_ids[@]}"; do
         name=${job_names[index]} result=passed
-        [[ $name == "${1:-}"* ]] || continue
+        # shellcheck disable=SC2053 # The argument is a pattern.
+        [[ $name == ${1:-*} ]] || continue
         wait "${job_ids[index]}" || { result=FAILED && failed_job_names+=("$name"); }
         unset "job_ids[index]"
         echo "[$SECONDS s] $name $result"

@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # The stages of scripts/test and .ci/run. Source it in the repository's root.
-# Tests that depend on real time run last, because compilers and simulators
+# Tests that depend on real time run last, because compilers
 # delay a process by seconds, both on the cores and in fsync: see journal/continuous-integration.md.
 source apps/login/scripts/tools.sh
 source scripts/lib/jobs.sh
@@ -20,7 +20,7 @@ build_tests() {
     start_job build-sdk sdk/scripts/build
     start_job build-login-tools apps/login/scripts/install-tools
     start_job simulator run_simulator
-    wait_for_jobs build-
+    wait_for_jobs 'build-*'
     [[ ${#failed_job_names[@]} -eq 0 ]] || exit 1
     start_job build-login apps/login/scripts/build --no-dependencies
 }
@@ -40,18 +40,24 @@ start_virtual_time_tests() {
     start_job rust-documentation cargo test --workspace --doc
 }
 
-# First waits for all other jobs. The longest suites start first.
+# First waits for all other jobs but the simulator, which writes no file and yields its cores.
+# The longest suites start first.
 start_real_time_tests() {
-    wait_for_jobs
+    wait_for_jobs '!(simulator)'
     # Writing back the compilers' output would delay the nodes' fsync.
     sync
     queue_job login apps/login/scripts/test --no-build
     queue_job sdk sdk/scripts/test --no-build
     queue_job rust-real-time run_rust_tests "not $virtual_time_filter and not $chaos_filter"
-    # That job starts a cluster for each core, and would starve the seven nodes of the next.
+    # That job starts a cluster for each core, and would starve the nodes of the next jobs.
     wait_for_jobs rust-real-time
-    queue_job chaos run_rust_tests "$chaos_filter"
     queue_job installed-demo sdk/scripts/test-install --no-build
+}
+
+# It checks latencies, so it does not share the cores with the simulator.
+start_chaos_test() {
+    wait_for_jobs simulator
+    queue_job chaos run_rust_tests "$chaos_filter"
 }
 
 # Usage: run_rust_tests FILTERSET
