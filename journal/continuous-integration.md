@@ -95,3 +95,18 @@ A second, in which every job ran to its end, took about as long.
 | `sdk`; `login`; `rust-real-time` | 193; 150; 111 | 430; 1,070; 680 |
 
 So the first stage is bound by the cores, and by the fuzzer's build at its end. Sharing build trees would gain little, because their profiles and features differ.
+
+## From 29 minutes again
+
+With the balancers and the login service in Rust, a run grew from 944 to 1,739 s. The jobs were examined one at a time on a busy machine, so these are CPU times.
+
+| Finding | Change |
+|---|---|
+| The sweep took over 13,000 s. | [A third less per seed](simulator-cost.md#after-the-balancers) |
+| `scripts/fuzz` built the node, the server and the login service twice, one build after the other. The first only wrote the seeds. | The instrumented program writes them. The job now takes 5,550 s, of which the login service's crate takes 880, and the node, the simulator and the server 390 to 480 each. |
+| That build is the longest chain of serial steps, and had the same priority as the sweep's 32 threads. | It has the normal priority, and the sweep the lowest. |
+| The real-time stage leaves most cores idle. | The sweep continues beside it, because it writes no file. `chaos` checks latencies, and waits for the sweep's end. |
+| `[profile.dev.package."*"]` also applies to macros and build scripts, so Clippy compiled AWS-LC, SQLite and jemalloc at `-O3`. | The lint overrides the level. |
+
+Rejected, because each weakens a check: less optimization for the fuzzers, which run for a fixed time, and the `soak` profile for the sweep, which has no assertions in dependencies.
+`porcupine-rs` lists `criterion` as a normal dependency, which costs 80 s in the instrumented build alone. It stays.
