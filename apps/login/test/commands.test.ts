@@ -278,7 +278,9 @@ describe("the development command", () => {
     });
     assert.match(await response.text(), /"registered"/);
     const metrics = await fetch(`http://127.0.0.1:${port + 5}/metrics`);
-    assert.match(await metrics.text(), /splitpass_login_attempts_total/);
+    const metricsText = await metrics.text();
+    assert.match(metricsText, /splitpass_login_attempts_total/);
+    assert.match(metricsText, /^splitpass_relay_listed_links\S* 1$/m);
 
     // A browser opens connections in advance, and may never send a request on them.
     await once(connect(port, "localhost").resume(), "connect");

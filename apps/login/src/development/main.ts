@@ -38,6 +38,7 @@ function writeConfig(): { origin: string; secretsFile?: string } {
   const config = {
     clusterFile: "cluster/cluster.json",
     registrarKeyFile: "cluster/registrar.key",
+    relayKeyFile: "cluster/relay.key",
     brandingDirectory: "branding",
     apis: [{ resource: RESOURCE, scopes: ["orders:read"] }],
     clients: [
