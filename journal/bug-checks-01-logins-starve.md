@@ -39,4 +39,4 @@ The login service's choice has no test, and the overload with real processes was
 A bound on all `NotReady` rounds would have failed valid checks while nodes start. The result stays `unavailable`, because the key may be genuine and newer than the client's document.
 The second limit is in the verifier and not in the client, because the login service checks one login several times. Reading the store before the check would have cost every login a round trip.
 
-**Open.** WebAssembly has neither bound: with both, and the repeated claims, the npm package had 418,988 bytes against its limit of 418,600. If the first relay fails while the hedge's response is held, the client still waits for a fifth of its timeout.
+**Open.** WebAssembly bounds a forged token's rounds too, but not the replays: all its checks of logins use new channels. If the first relay fails while the hedge's response is held, the client still waits for a fifth of its timeout.

@@ -295,12 +295,8 @@ impl Client {
             _ => None,
         };
         // Operators answer a key epoch that they do not know with `NotReady`, even if it is forged.
-        // WebAssembly retries until the timeout, because of the npm package's size limit.
         let mut refusal_count = 0;
         let should_retry = |exchange: &Exchange| {
-            if cfg!(target_arch = "wasm32") {
-                return true;
-            }
             let is_not_ready = |it: &_| matches!(it, Failure::Refused(Refusal::NotReady(_)));
             refusal_count += u32::from(exchange.list_failed(is_not_ready).count() >= THRESHOLD);
             let verify = |it: Arc<Cluster>| it.verify_quorum(token, KeyPolicy::Historical);
