@@ -1,5 +1,7 @@
 //! A node that loses its links to its predecessors and successors must not free guesses.
 
+use splitpass_sim::DiskImage;
+
 use super::*;
 
 const LINK_KEY: &[u8] = b"recovery/claimants/\0\0";
@@ -135,5 +137,47 @@ fn known_issue_claimant_that_misses_the_takeover_without_a_lost_node_frees_no_gu
         fixture.exhaust_guesses_without_node_1().await;
         let freed_count = fixture.count_freed_guesses_at_node_2().await;
         assert_eq!(freed_count, 0, "no node links node 2 to node 3");
+    });
+}
+
+/// Restores node `id` from `image`, and asserts that it serves within 30 minutes while node 3, which never had the
+/// partition, is down. It must serve once node 3 has returned.
+async fn assert_serving_without_node_3(fixture: &Fixture, id: u16, image: DiskImage) {
+    let (simulation, name) = (&fixture.simulation, NodeName::new(1, id));
+    simulation.crash(NodeName::new(1, 3));
+    simulation.replace_disk(name, image, StoreOrigin::Suspect);
+    simulation.start(name);
+    simulation.network.clear_interceptor();
+    let is_served = simulation.wait_until(30 * MINUTE, || fixture.is_served_by(id)).await;
+    simulation.start(NodeName::new(1, 3));
+    fixture.wait_until_served_by(id, 3 * MINUTE).await;
+    assert!(is_served, "node {id} waits for an unrelated sibling");
+}
+
+#[test]
+#[should_panic(expected = "node 1 waits for an unrelated sibling")]
+fn known_issue_backup_from_during_a_move_serves_beside_a_dead_sibling() {
+    let fixture = Fixture::new();
+    fixture.simulation.block_on(async {
+        fixture.publish_move(2);
+        fixture.wait_until_served_by(2, MINUTE).await;
+        fixture.simulation.sleep(MINUTE).await;
+        let image = fixture.simulation.get_disk(get_name(1)).copy_image();
+        fixture.publish_move(1);
+        fixture.wait_until_served_by(1, MINUTE).await;
+        assert_serving_without_node_3(&fixture, 1, image).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "node 2 waits for an unrelated sibling")]
+fn known_issue_destination_that_restarts_as_suspect_serves_beside_a_dead_sibling() {
+    let fixture = Fixture::new();
+    fixture.simulation.block_on(async {
+        fixture.drop_requests(is_state_request);
+        fixture.publish_move(2);
+        fixture.wait_until_fenced().await;
+        let image = fixture.simulation.get_disk(NodeName::new(1, 2)).copy_image();
+        assert_serving_without_node_3(&fixture, 2, image).await;
     });
 }
