@@ -9,7 +9,8 @@ use http::HeaderMap;
 use parking_lot::Mutex;
 
 pub(crate) const UNLISTED: &str = "a node does not list this relay, and limits all of its clients as \
-    one; start the relay with --relay-key, and send the output of `splitpass relay-key` to the operator";
+    one; set --relay-key, or the login service's relayKeyFile, and send the output of \
+    `splitpass relay-key` to the operator";
 pub(crate) const PROXY: &str = "requests seem to come through a proxy, whose clients share one rate \
     limit; give its address as --trusted-proxy, and make it send X-Forwarded-For";
 
