@@ -35,3 +35,20 @@ A deletion used to remove an account's events. Those that a cursor has not passe
 
 The client comes from a header of the page, and must exist. Whoever logs in can therefore name another client, as by starting that client's login.
 The grant would be better evidence, but a failure has none.
+
+## Connections without a token
+
+Anyone who reached the port could hold its 256 connections, with a request every few seconds against the idle timeout, and so keep support from suspending an account.
+
+| Option | Why not |
+|---|---|
+| Close a connection after a 401 | A client that sends nothing, or reconnects, still holds them all. |
+| A limit for each source | Behind a proxy or on loopback, callers share the flood's address. |
+| Evict only connections older than a second | A flood then fills the kernel's backlog, in which a caller waits. |
+| **Evict the oldest tokenless connection of the source with the most** (chosen) | A caller at the flood's own address must send its headers before 256 more connections arrive. |
+
+## Mutations
+
+The API's and the webhooks' tests had never been seen to fail. One build had 27 faults, each behind a value of an environment variable, and the tests ran once for each, the API's on SQLite only.
+They found 19, and the test of the section above a twentieth. The other seven now have tests, which fail with them: any method, any scheme of the token, a response that caches may store,
+several files in memory, the audit's second page, its retention, and a stored client that a reload has invalidated.
