@@ -3,7 +3,7 @@
 ## Problem
 
 The Node.js server took 20 ms for a login. The targets, with the built-in relay and a new TLS connection, are 0.8 ms with ES256 and 1.1 ms with RS256,
-0.2 ms for a refresh and 0.08 ms for a userinfo call. **The refresh and the userinfo call meet their targets. A login does not on every machine.** The last section has the current design.
+0.2 ms for a refresh and 0.08 ms for a userinfo call. **The refresh meets its target, and the userinfo call does on an idle machine. A login misses them.** The section on paced workers has the current design.
 
 ## Measurements
 
@@ -107,3 +107,21 @@ it already counted at the others, less the second by which clocks may differ.
 
 **What stands in the way.** An RSA signature alone takes 0.85 ms on the idle machine, so 1.1 ms is out of reach there. For ES256 the profile is flat, and the code runs with cold caches: five HTTP/2
 requests take about 0.1 ms in `h2`. Profile-guided optimization is the next thing to try.
+
+## With second factors, APIs, administration and the counts of attacks
+
+A plain login may lose at most 10% to these. Commit b08be85d precedes them. Both builds used the same nodes and generator, two cores, 800 logins a second and `direct=true`, on a machine with a load average of 120 to 240.
+The difference also includes the changes to the relay and the client between them.
+
+| The service's ms per login | Before | After |
+|---|---|---|
+| ES256, a new deployment for each sample of 8 s | 1.70, 1.28 | 1.65, 1.49 |
+| RS256, the same | 2.00, 1.70 | 2.04, 1.76 |
+| PostgreSQL, per ES256 login | 0.23, 0.26 | 0.28, 0.27 |
+| ES256, both running, ten alternating samples of 3 s: median (range) | 1.34 (1.19 to 1.47) | 1.44 (1.30 to 1.55) |
+
+Separate deployments differed by more than the limit, so the last row decides: **7% more**, and 3 to 11% in each of its pairs. A refresh took 0.129, 0.134 and 0.138 ms at 6,000 a second.
+A userinfo call took 0.094, 0.084 and 0.085 at 12,000, which misses its 0.08 on this machine.
+
+A profile of the saturated service was as flat as before: the kernel 25%, TLS's and the tokens' cryptography 13%, copies and allocation 12%, HTTP 12%, the service's code 8%, tokio 7%, the verification of
+the operators' token 7%, the relay 3% and rustls 3%. Only `memmove` and the kernel's task switch had over 3%. The target needs 40% less, so nothing was changed. Profile-guided optimization is still untried.
