@@ -4,16 +4,12 @@
 //! long, so new logins are fast as soon as the overload ends. `journal/relay-overload.md` compares the options.
 
 use std::collections::VecDeque;
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use socket2::SockRef;
-use splitpass_server::ServerError;
-use splitpass_server::service::{
-    ConnectionPermit, SourcePermit, accept_connection, bind_listeners,
-};
+use splitpass_server::service::{ConnectionPermit, SourcePermit, accept_connection};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{unconstrained, yield_now};
 use tokio::time::Instant;
@@ -22,7 +18,7 @@ use crate::connection::{admit_connection, reset_on_close, serve_connection};
 use crate::server::Server;
 
 /// Of each worker's listener. It also bounds the TCP handshakes in progress without SYN cookies.
-const LISTEN_BACKLOG: i32 = 512;
+pub(crate) const LISTEN_BACKLOG: i32 = 512;
 /// The handshakes that each pass through the run queue begins. Logins in progress so come first.
 const PASS_HANDSHAKE_COUNT: usize = 4;
 /// Each pass can empty the kernel's queue, which would otherwise delay new connections behind old ones.
@@ -31,29 +27,12 @@ const PASS_ACCEPT_COUNT: usize = LISTEN_BACKLOG as usize;
 const BURST_DURATION: Duration = Duration::from_millis(100);
 /// After a third of its default timeout a client takes a request for lost, and opens another connection.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
-/// Of a connection's unread input, and of its unsent output. By default the kernel keeps megabytes.
-const SOCKET_QUEUE_BYTES: u32 = 16 << 10;
 
 /// A connection whose handshake has not begun.
 struct Accepted {
     stream: TcpStream,
     address: IpAddr,
     permits: (ConnectionPermit, Option<SourcePermit>),
-}
-
-/// Binds a listener for each of `worker_count` workers.
-pub(crate) fn bind_client_listeners(
-    address: SocketAddr,
-    worker_count: usize,
-) -> Result<Vec<std::net::TcpListener>, ServerError> {
-    let listeners = bind_listeners(address, worker_count, LISTEN_BACKLOG)?;
-    for socket in listeners.iter().map(SockRef::from) {
-        socket.set_recv_buffer_size(SOCKET_QUEUE_BYTES as usize).map_err(ServerError::Runtime)?;
-        // A small send buffer would also bound the bytes in flight, and so slow a large download.
-        #[cfg(target_os = "linux")]
-        socket.set_tcp_notsent_lowat(SOCKET_QUEUE_BYTES).map_err(ServerError::Runtime)?;
-    }
-    Ok(listeners)
 }
 
 /// Serves the connections of `socket` on the calling worker, which is one of `worker_count`.

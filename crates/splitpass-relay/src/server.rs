@@ -14,8 +14,9 @@ use prometheus_client::registry::Registry;
 use splitpass_protocol::transport::RELAY_PATH;
 use splitpass_server::ServerError;
 use splitpass_server::service::{
-    ConnectionLimit, Executors, Monitored, Runtimes, Shutdown, bind_listener, identify_source,
-    install_diagnostic_log, reserve_client_descriptors, serve_monitoring,
+    ConnectionLimit, Executors, Monitored, Runtimes, Shutdown, bind_client_listeners,
+    bind_listener, identify_source, install_diagnostic_log, reserve_client_descriptors,
+    serve_monitoring,
 };
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
@@ -23,7 +24,7 @@ use tokio::sync::Notify;
 use tokio_rustls::TlsAcceptor;
 
 use crate::connection::load_tls_acceptor;
-use crate::listener::{bind_client_listeners, serve_clients};
+use crate::listener::{LISTEN_BACKLOG, serve_clients};
 use crate::memory::MemoryLimits;
 use crate::metrics::ServerMetrics;
 use crate::request::RateLimited;
@@ -85,7 +86,7 @@ impl Server {
         let max_connections =
             reserve_client_descriptors(max_connections).map_err(ServerError::Runtime)?;
         let worker_count = executors.workers.len();
-        let listeners = bind_client_listeners(config.listen_address, worker_count)?;
+        let listeners = bind_client_listeners(config.listen_address, worker_count, LISTEN_BACKLOG)?;
         let metrics_listener = config.metrics_address.map(bind_listener).transpose()?;
         let options = RelayOptions {
             cluster: config.cluster.clone(),

@@ -57,6 +57,7 @@ pub mod service {
         ConnectionLimiter, RateTable, SourcePermit, contains_address,
     };
 
+    pub use crate::https::bind_client_listeners;
     pub use crate::https::proxy::identify_source;
     pub use crate::logging::{LogGuard, install_diagnostic_log};
     pub use crate::memory::read_memory_limit_bytes;
@@ -64,7 +65,7 @@ pub mod service {
     pub use crate::runtimes::{Executors, Runtimes};
     pub use crate::shutdown::{InFlightRequest, Shutdown};
     pub use crate::sockets::{
-        ConnectionLimit, ConnectionPermit, accept_connection, bind_listener, bind_listeners,
+        ConnectionLimit, ConnectionPermit, accept_connection, bind_listener,
         count_dropped_datagrams, reserve_client_descriptors, set_datagram_buffers,
     };
     pub use crate::tls::load_certified_key;
