@@ -85,3 +85,8 @@ A trace at an MTU of 1,500 had 22 segments for a login with a hold of 300 ms.
 
 No header decides a segment: the three messages that exceed one have more sealed bytes than a segment fewer would hold. A first response with all five evaluations would save about three segments, and cost 40 to 75 ms.
 The flash crowd's p99 has no such room. So a healthy login's packets are unchanged. What fell is [a typo's requests](quick-rejection.md#waiting-without-polling) and [the second connections](relay-hedging.md#overlapping-requests).
+
+## Packets again
+
+The flash crowd's 51 packets are per login with its 0.25 typos and 0.3 stuffing attempts, so about 33 per operation, as at the peak. A review of the connection found nothing more that the relay decides: it sends no ticket, prefers HTTP/1.1, delays its acknowledgements,
+defers accepting, and answers a FIN with a reset. The other segments are the client's, or follow from the messages' lengths. No change was built. Fewer workers than cores would share more wake-ups, which was not measured.

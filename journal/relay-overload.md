@@ -137,3 +137,30 @@ A language model ran it on loopback with TLS, on a busy machine. Two relays shar
 
 **The rows of the two generators do not compare.** The older one dropped 2,000 to 3,000 logins in the runs that were examined, which relieved its relays. So whether hedges add to an overload is open, although the last row loses as much without them.
 The descriptor limit allowed 15,904 connections, so the queue held about 4,000. At the last row's rate that evicts a connection after about 1 s, and its client returns sooner than after 3 s. The closed listener was not run with the new generator.
+
+## The closed listener again
+
+The two were now compared alternately, with one generator build that did not hedge. A `tun` forwarder on other cores delayed the clients' packets, and each login had its own address. One worker was stopped for 95% of every 10 ms, which left it
+about 160 logins/s within 300 ms and 230 or more when saturated. It got 600 logins/s for 18 s, and then 50 for 9 s: 11,250 in all. The machine was busy, so the relay's real share varied between runs, and the generators' lag had a p99 of 0.1 to 2.1 s.
+
+| Variant | Round trip, ms | Logins that succeeded | Goodput of seconds 6 to 10 | Connection attempts per login | The median 3 s after the overload, s |
+|---|---|---|---|---|---|
+| **The closed listener** | 30 | 5,138; 7,944; 7,207 | 293, 469, 294 | 9.0, 7.2, 7.8 | 5.5, 1.5, 1.4 |
+| The queue | 30 | 2,474; 3,142; 3,143 | 90, 79, 96 | 4.3, 4.8, 4.2 | 7.4, 7.3, 5.6 |
+| **The closed listener** | 80 | 6,127; 8,511 | 264, 411 | 7.9, 6.3 | 6.1, 1.8 |
+| The queue | 80 | 1,729; 2,289 | 17, 21 | 4.7, 3.8 | 7.6, 9.4 |
+| The closed listener, and no copy of a failed retry | 30 | 5,963 | 321 | 4.5 | 9.3 |
+| The queue, with retries last | 30 | 2,255 | 58 | 4.6 | 2.3 |
+| The queue, with at most 8 accepted per pass and a kernel backlog of 42 | 30 | 4,945 | 200 | 2.6 | 6.2 |
+
+The closed listener serves two to three times as many, and is back. The queue accepted and reset about 45,000 connections per run, which took the worker's time. One pair on cores of its own, at 700 logins/s, was closer: 9,908 against 8,724, and there the queue's median recovered 2 s sooner.
+The client now sends no copy of a retry that fails at the relay, which saved two fifths of the attempts in its one run.
+
+- **Retries last.** A table of source addresses marked a connection as a retry if its source had an unserved one within 10 s. Sockets were not registered with the runtime until their handshake, and waited for up to 10 s. Its median was under 1 s after
+  2 to 5 s in most runs, the best of all variants. But it must accept every connection, and its goodput was the queue's or less. Not kept.
+- **A limit on accepting** leaves the excess to the kernel's silent drops. With a fifth of a core and 2,400 logins/s, one pair served 10,502 against the closed listener's 9,955, whose generators lagged by 2.8 s. It tells a balancer nothing. Not kept.
+
+**The targets.** At about three times the capacity the closed listener's goodput was no lower than the 230 that it served just above saturation, but that capacity is too uncertain to state a percentage. On loopback and through this forwarder, a refusal's packets cost the
+relay nothing. Ten times the capacity was run only with the queue, which served 69 a second. **Normal latency after 3 s is missed:** the median was still 0.8 to 3.6 s after 8 s, because refused logins retry for 10 s and a refusal cannot tell them from new ones.
+
+**Wrong at first.** Under `SCHED_FIFO` the saturated worker starved the link's thread, and three cores for two rigs starved the generators. Those runs are left out.

@@ -214,7 +214,7 @@ async fn run_until_idle<T>(
     }
 }
 
-pub(crate) fn reset_on_close(stream: &TcpStream) {
+fn reset_on_close(stream: &TcpStream) {
     let _ = SockRef::from(stream).set_linger(Some(Duration::ZERO));
 }
 

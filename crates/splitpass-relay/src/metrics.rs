@@ -1,5 +1,7 @@
 //! The relay's counters. No label depends on a client's input.
 
+use std::sync::atomic::AtomicU64;
+
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -24,6 +26,7 @@ pub(crate) struct Metrics {
 pub(crate) struct ServerMetrics {
     connections: Family<Label<&'static str>, Counter>,
     pub(crate) delayed_connections: Counter,
+    pub(crate) refusing_seconds: Counter<f64, AtomicU64>,
     pub(crate) has_reload_failed: Gauge,
 }
 
@@ -90,6 +93,8 @@ impl ServerMetrics {
         registry.register("connections", "Client connections", self.connections.clone());
         let help = "Client connections that waited in a lasting backlog";
         registry.register("delayed_connections", help, self.delayed_connections.clone());
+        let help = "Time for which overloaded workers did not listen, summed over the workers";
+        registry.register("refusing_seconds", help, self.refusing_seconds.clone());
         let help = "Whether the last reload of the certificate failed";
         registry.register("reload_failed", help, self.has_reload_failed.clone());
     }

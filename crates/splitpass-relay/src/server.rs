@@ -107,7 +107,7 @@ impl Server {
         });
 
         for (worker, listener) in std::iter::zip(executors.workers.iter(), listeners) {
-            worker.spawn(serve_clients(Arc::clone(&server), listener, worker_count));
+            worker.spawn(serve_clients(Arc::clone(&server), listener));
         }
         if let Some(listener) = metrics_listener {
             let listener = TcpListener::from_std(listener).map_err(ServerError::Runtime)?;

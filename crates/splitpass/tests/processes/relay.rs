@@ -135,27 +135,29 @@ fn a_client_passes_a_paused_or_dead_relay() {
 
 #[cfg(target_os = "linux")]
 #[test]
-fn a_stalled_relay_serves_its_whole_backlog_and_resets_no_handshake() {
-    const REQUEST: &[u8] = b"GET / HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n";
+fn a_stalled_relay_serves_its_backlog_stops_listening_meanwhile_and_then_listens_again() {
     let cluster = TestCluster::start();
     let mut relay = cluster.start_relay(&["--no-rate-limit"]);
     let address = relay.url.trim_start_matches("http://").parse().unwrap();
     let open_stream = || {
         let mut stream = TcpStream::connect_timeout(&address, Duration::from_secs(2)).ok()?;
-        stream.write_all(REQUEST).ok()?;
+        stream.write_all(b"GET / HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n").ok()?;
         Some(stream)
     };
     let is_served =
         |stream| std::io::read_to_string(stream).is_ok_and(|it| it.starts_with("HTTP/1.1 404"));
+    assert_eq!(read_relay_metric(&relay, "refusing_seconds_total"), 0.0);
     relay.process.send_signal(Signal::STOP).unwrap();
-    // These have sent nothing, so the kernel holds them as handshakes in progress.
-    let mut late_streams = [(); 8].map(|()| TcpStream::connect(address).unwrap());
-    let streams: Vec<_> = std::iter::from_fn(open_stream).take(2200).collect();
+    let mut streams = std::iter::from_fn(open_stream);
+    let first_streams: Vec<_> = streams.by_ref().take(200).collect();
+    let connection_count = first_streams.len() + streams.take(2000).count();
     relay.process.send_signal(Signal::CONT).unwrap();
-    assert!((512..1100).contains(&streams.len()), "{} wait for two workers", streams.len());
-    assert!(streams.into_iter().take(200).all(is_served));
-    late_streams.iter_mut().for_each(|stream| stream.write_all(REQUEST).unwrap());
-    assert!(late_streams.into_iter().all(is_served));
+    assert!((512..1100).contains(&connection_count), "{connection_count} wait for two workers");
+    assert!(first_streams.into_iter().all(is_served));
+    wait_until("a worker has stopped listening", || {
+        read_relay_metric(&relay, "refusing_seconds_total") > 0.0
+    });
+    wait_until("the relay listens again", || open_stream().is_some_and(is_served));
 }
 
 #[test]
