@@ -20,3 +20,7 @@ A login that takes 1.4 s through the slow relay then took 2.1 s and connections 
 | Release 0.4.1, by reading | It has no `PeerStatus`, and its relay accepts any `reply_count`. |
 
 `8043bc66` removed the retirement of keys from the test of one connection per login, where `7ffab453` had added it. That case [still opens two](relay-hedging.md#overlapping-requests). No older fault test was loosened.
+
+## Later
+
+[The hedge is gone](relay-hedging.md#the-hedge-is-gone). `operation_returns_to_its_relay_if_the_second_is_no_better` now covers a second relay without replies.

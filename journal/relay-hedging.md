@@ -52,3 +52,31 @@ A request now waits up to 200 ms for one that needs no operator's answer. That c
 | The retirement of its old keys | 1.33 | 1.00 |
 
 [The runs with a paused operator](cluster-json-pages.md#with-real-processes) were not repeated. Beside one, the simulator still shows two connections for a login after a retirement and three for a typo. Its relay has no copy of the document.
+
+## The hedge is gone
+
+The sections above describe the design up to d5968312. At that commit the peak through 16 relays collapsed to 11%, where it had held before the hedge and the accept queue. The relays' machines were nearly full with packets. Once
+a round took 500 ms, every login opened a second connection, and from then on 3.2 to 4.5.
+
+**Wrong guess.** I had counted a second connection for a slow region as a price. It is a feedback loop: all relays become slow together, and the hedge then doubles their packets. The runs above had idle relays beside the faulty ones.
+
+A throwaway `tun` forwarder reproduces it. It passes 7,000 packets a second, which is about 335 logins, and queues up to 500 ms. One relay with a core of its own got 270 logins/s for 31 s, with a burst from second 3 to 7.
+The variants alternated in one build, where a URL without `{range}` stood for the client without a hedge.
+
+| Burst | Client; listener | Logins that succeeded | Connections per login | The median, 9 s after the burst |
+|---|---|---|---|---|
+| 450/s, of 9,090 in all | Hedged; the accept queue | 3,207 with lagging generators; 3,446 | 3.6; 3.6 | Infinite, to the end |
+| | Hedged; the closed listener | 3,556 | 3.6 | Infinite, to the end |
+| | **No hedge;** the closed listener | **All, three times** | 1.0 | 46 to 307 ms |
+| 810/s, of 10,530 | No hedge; the closed listener | 3,177 | 2.9 | Infinite, to the end |
+
+So a slow response now causes no request. The retry after a third of the timeout, which always existed, goes to another range, and the first relay that delivers a reply serves the rest of the operation.
+The price is that a silent relay costs a client that has only relays 3.3 s in place of 0.5, until the balancer's health check removes it. A browser with the default options still connects to the nodes after 1 s.
+
+| Option, only reasoned about | Why not |
+|---|---|
+| A hedge after 1.5 s | The recovering runs above had a median of 1.5 s. |
+| A hedge in one login of ten | It helps a tenth of the logins, and so no p99. |
+
+**The last row is open.** Once a round takes over 3.3 s, the retries triple the connections, and the collapse lasts while the load does. The relay has idle CPU then, so its listener refuses nothing. It could stop listening while the round trips of its probes to
+all operators are far above their minimum, since those share the machine's network and no client can forge them. That was not built.

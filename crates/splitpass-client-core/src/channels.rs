@@ -25,8 +25,10 @@ pub(crate) struct Channels {
     pub carriers: Option<Arc<dyn Carriers>>,
     /// Is cancelled when the last request to the relay ends, if its response is due at once.
     pub immediate_request: Option<oneshot::Receiver<()>>,
-    /// Once a request to the relay was hedged, what later ones add to the range in the URL.
-    pub range_offset: Option<u8>,
+    /// What is added to the range in the relay's URL.
+    pub range_offset: u8,
+    /// Whether silence has changed `range_offset`, and no relay has delivered a reply since.
+    pub is_range_tentative: bool,
     /// Whether each operator's node has refused half of a write.
     pub refuses_halves: [bool; OPERATOR_COUNT],
     /// The longest so far.

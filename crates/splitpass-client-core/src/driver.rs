@@ -80,14 +80,14 @@ impl Driver {
         let [jitter] = operation.client.shared.platform.generate_bytes();
         let (round_trips, timeout) = (channels.round_trips, operation.client.config.timeout);
         let elapsed_time = now.saturating_add(timeout).saturating_sub(operation.deadline);
-        let hedges_relay =
+        let has_relay_ranges =
             !allowed[0][Carrier::Datagram as usize] && split_relay_url(operation).is_some();
         let conditions = Conditions {
             round_trips,
             jitter,
             timeout,
             elapsed_time,
-            hedges_relay,
+            has_relay_ranges,
             ..Default::default()
         };
         Self {
@@ -317,7 +317,7 @@ impl Driver {
             || request.reply_count == 1 && request.packets.iter().any(is_for_document)
         {
             ResponseTime::Immediate
-        } else if self.scheduler.conditions.hedges_relay
+        } else if self.scheduler.conditions.has_relay_ranges
             && usize::from(request.reply_count) >= THRESHOLD
             && !request.packets.iter().any(is_large)
         {
@@ -359,8 +359,6 @@ impl Driver {
         post: &Post,
         response: Result<Vec<u8>, CarrierError>,
     ) {
-        // The error of a hedged request says nothing about its copy.
-        self.has_sent |= operation.channels.lock().range_offset.is_some();
         self.has_sent |= !response.as_ref().is_err_and(CarrierError::is_unsent);
         let packets = response.and_then(|bytes| decode_response(post.carrier, &bytes));
         let error = packets.as_ref().err().map(|error| match post.carrier {

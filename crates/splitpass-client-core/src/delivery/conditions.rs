@@ -44,8 +44,8 @@ pub struct Conditions {
     pub has_shed_datagram: bool,
     /// Whether the relay has delivered a reply in this phase.
     pub has_relay_reply: bool,
-    /// Whether a silent relay causes a hedged request: its URL names a range, and there are no datagrams.
-    pub hedges_relay: bool,
+    /// Whether the relay's URL names a range, and there are no datagrams.
+    pub has_relay_ranges: bool,
     pub connection_policy: ConnectionPolicy,
     /// Whether three replies are of no more use than none, so that a relay should wait for all.
     pub needs_all_replies: bool,

@@ -14,7 +14,7 @@ const JITTER_MARGIN: Duration = Duration::from_millis(10);
 pub(crate) const CONNECTION_DELAY: Duration = scale(BASE_TIMEOUT, 3, 1);
 /// How long a request to the relay waits for the connection of one whose response is due.
 pub(crate) const CONNECTION_REUSE_TIMEOUT: Duration = BASE_TIMEOUT;
-/// The silence after which a second relay gets a request, or a login's check new channels. It covers a new connection and a round.
+/// The silence after which a login's check gets new channels. It covers a new connection and a round.
 pub(crate) const HEDGE_DELAY: Duration = scale(REQUEST_TIMEOUT, 1, 2);
 /// The silence after which UDP counts as blocked, if no operator's datagram has arrived.
 pub(super) const BLOCKED_UDP_DELAY: Duration = scale(BASE_TIMEOUT, 5, 4);

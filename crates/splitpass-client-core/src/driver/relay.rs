@@ -1,18 +1,17 @@
-//! An operation's requests to its relay: their URL, their connection, and the hedged request that passes a
-//! slow or dead relay. `journal/relay-hedging.md` has the measurements.
+//! An operation's requests to its relay: their URL, their connection, and the change of range that passes a
+//! silent relay. A slow response causes no second request: `journal/relay-hedging.md` has the reason.
 
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Poll, ready};
 
 use futures::FutureExt as _;
 use futures::channel::oneshot;
-use splitpass_protocol::THRESHOLD;
 use splitpass_protocol::transport::{
     RELAY_PATH, RELAY_RANGE_COUNT, RELAY_RANGE_PLACEHOLDER, RelayResponse, ReplyBody,
 };
 
-use crate::delivery::timers::{CONNECTION_REUSE_TIMEOUT, HEDGE_DELAY};
+use crate::delivery::timers::CONNECTION_REUSE_TIMEOUT;
 use crate::operation::Operation;
 use crate::{CarrierError, Carriers, PlatformFuture};
 
@@ -23,8 +22,8 @@ type Response = PlatformFuture<Result<Vec<u8>, CarrierError>>;
 pub(super) enum ResponseTime {
     /// It awaits no operator's part in the operation, so the next request waits for its connection.
     Immediate,
-    /// After a round trip to the operators, so the relay of another range gets a copy after [`HEDGE_DELAY`].
-    /// The one whose response is used serves the rest of the operation.
+    /// After a round trip to the operators, so a retry after its silence goes to the relay of another range.
+    /// The first of them that delivers a reply serves the rest of the operation.
     Round,
     Unknown,
 }
@@ -42,21 +41,17 @@ pub(super) fn post_to_relay(
         let receiver = (response_time == ResponseTime::Immediate).then_some(receiver);
         (std::mem::replace(&mut channels.immediate_request, receiver), channels.range_offset)
     };
-    let (url, platform) =
-        (build_relay_url(operation, offset.unwrap_or(0)), operation.get_platform());
+    let (url, platform) = (build_relay_url(operation, offset), operation.get_platform());
     // Two requests that overlap need two HTTP/1.1 connections.
     let mut wait = (previous.take_if(|it| it.try_recv().is_ok()))
         .map(|it| (it, platform.sleep(CONNECTION_REUSE_TIMEOUT)));
-    let mut first = wait.is_none().then(|| connections.post(&url, body.clone()));
-    let mut hedge_timer =
-        (response_time == ResponseTime::Round).then(|| platform.sleep(HEDGE_DELAY));
+    let mut response = wait.is_none().then(|| connections.post(&url, body.clone()));
+    // It precedes the retry, which follows after a third of the timeout.
+    let mut silence_timer = (response_time == ResponseTime::Round)
+        .then(|| platform.sleep(operation.client.config.timeout / 4));
     // A balancer may give adjacent ranges to one relay.
-    let offset = RELAY_RANGE_COUNT / 2 - 2 + (operation.client.shared.get_relay_seed() % 5) as u8;
-    let hedge_url = hedge_timer.as_ref().map(|_| build_relay_url(operation, offset));
+    let step = RELAY_RANGE_COUNT / 2 - 2 + (operation.client.shared.get_relay_seed() % 5) as u8;
     let (channels, connections) = (Arc::clone(&operation.channels), Arc::clone(connections));
-    let mut platform = Some(Arc::clone(&operation.client.shared.platform));
-    let hint_delay = operation.client.config.timeout / 5;
-    let (mut hedge, mut result) = (None::<Response>, None);
     Box::pin(poll_fn(move |context| {
         // The caller drops this future with its result, which cancels the next request's `wait`.
         let _sender = &sender;
@@ -64,50 +59,27 @@ pub(super) fn post_to_relay(
             if previous.poll_unpin(context).is_pending() {
                 ready!(timer.poll_unpin(context));
             }
-            (wait, first) = (None, Some(connections.post(&url, body.clone())));
+            wait = None;
         }
-        if let Some(timer) = &mut hedge_timer
-            && timer.poll_unpin(context).is_ready()
-        {
-            hedge_timer = None;
-            // An operation hedges only once.
-            let is_first = channels.lock().range_offset.is_none();
-            channels.lock().range_offset.get_or_insert(0);
-            hedge = hedge_url
-                .as_ref()
-                .filter(|_| is_first)
-                .map(|url| connections.post(url, body.clone()));
+        if silence_timer.take_if(|it| it.poll_unpin(context).is_ready()).is_some() {
+            let mut channels = channels.lock();
+            channels.range_offset = (offset + step) % RELAY_RANGE_COUNT;
+            channels.is_range_tentative = true;
         }
-        if let Some(response) = poll_response(&mut first, context) {
-            result = Some(response);
+        let response = response.get_or_insert_with(|| connections.post(&url, body.clone()));
+        let result = ready!(response.poll_unpin(context));
+        let mut channels = channels.lock();
+        if channels.is_range_tentative && result.as_deref().is_ok_and(has_sealed_reply) {
+            (channels.range_offset, channels.is_range_tentative) = (offset, false);
         }
-        // A balancer's error page must not end the first request.
-        while let Some(Ok(bytes)) = poll_response(&mut hedge, context)
-            && let Ok(RelayResponse(packets)) = RelayResponse::decode(&bytes)
-        {
-            // Neither must hints at once. They count later, because the first relay may be dead.
-            let replies = packets.iter().filter(|it| matches!(it.body, ReplyBody::Sealed(_)));
-            if replies.count() < THRESHOLD
-                && let Some(platform) = platform.take()
-            {
-                hedge = Some(Box::pin(platform.sleep(hint_delay).map(|()| Ok(bytes))));
-                continue;
-            }
-            channels.lock().range_offset = Some(offset);
-            return Poll::Ready(Ok(bytes));
-        }
-        result.take_if(|it| it.is_ok() || hedge.is_none()).map_or(Poll::Pending, Poll::Ready)
+        Poll::Ready(result)
     }))
 }
 
-/// Empties `request` when it returns its response.
-fn poll_response(
-    request: &mut Option<Response>,
-    context: &mut Context<'_>,
-) -> Option<Result<Vec<u8>, CarrierError>> {
-    let Poll::Ready(response) = request.as_mut()?.poll_unpin(context) else { return None };
-    *request = None;
-    Some(response)
+/// A relay that has lost its links responds at once, with hints.
+fn has_sealed_reply(response: &[u8]) -> bool {
+    RelayResponse::decode(response)
+        .is_ok_and(|it| it.0.iter().any(|packet| matches!(packet.body, ReplyBody::Sealed(_))))
 }
 
 /// Returns the parts of the relay's URL before and after its placeholder.

@@ -94,8 +94,8 @@ impl Delivery {
                         return Some((self.fallback_time + interval * self.probe_number?, Https));
                     }
                     Https if is_shed => OVERLOAD_CONNECTION_DELAY,
-                    // One connection to a second relay costs less than five to the nodes.
-                    Https if carrier == Relay && conditions.hedges_relay => 2 * HEDGE_DELAY,
+                    // A distant client's first round would otherwise cause five connections to the nodes.
+                    Https if carrier == Relay && conditions.has_relay_ranges => REQUEST_TIMEOUT,
                     Https if conditions.round_trips[carrier as usize].is_some() => CONNECTION_DELAY,
                     Https if carrier == Datagram => BLOCKED_UDP_DELAY,
                     _ => Duration::ZERO,
@@ -242,6 +242,10 @@ impl Delivery {
                 if is_blocked || conditions.has_relay_request && conditions.mode == Mode::Idle =>
             {
                 return Some(last_time);
+            }
+            // An overloaded relay refuses connections, and copies of each retry would sustain that.
+            (Relay, State::Failed) if timeout_count > 0 && request.kind == RequestKind::Awaited => {
+                return None;
             }
             // One URL may lead to many relays.
             (Relay, State::Failed) if count == 1 && self.iter_carriers(request).count() == 1 => {

@@ -7,7 +7,7 @@ mod hints;
 mod pages;
 mod rejections;
 mod relay_connections;
-mod relay_hedging;
+mod relay_failover;
 mod relays;
 mod replays;
 mod routes;
