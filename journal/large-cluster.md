@@ -1,7 +1,7 @@
 # Five operators of 200 nodes
 
 **Goal.** Such a cluster goes through 1,000 moves and a key rotation under checked load, a node's idle cost does not grow, a browser downloads at most 30 KB of `cluster.json`,
-and the default partitions are within 5% of equal. `scripts/measure-large-cluster 200` does the first two. **With 200 nodes per operator it has only reached the first 509 moves,** without a usable load.
+and the default partitions are within 5% of equal. `scripts/measure-large-cluster 200` does the first two. [One run on a quiet machine](#on-a-quiet-machine) met them at a low load, and the idle cost was 16% above that of 10 nodes per operator.
 
 ## Ten nodes per operator
 
@@ -32,6 +32,19 @@ Commit 84df5df1 on 32 cores, of which other jobs used about seven and steal took
 | 500 logins/s meanwhile | **Failed.** Up to 1,500 threads were runnable, and the generator's two waited for a core 95% of the time. Its first 5 s had 199 logins, and no later one ended in time to be printed. The run was stopped. |
 
 One node ended with SIGABRT, reported while the script stopped the cluster. Its log was deleted, so the cause is unknown. The script now prints the nodes' errors. It also runs the nodes at the lowest priority, with 100 logins/s and 20,000 accounts.
+
+## On a quiet machine
+
+One run at eda5abf7 on 32 vCPUs took 377 s, with 100 logins/s and 10 changes/s. No result was wrong, and no node logged an abort.
+
+| Phase | Result |
+|---|---|
+| Start | Ready after 7 s, with 20 or 21 partitions per node |
+| Idle | 11.1 ms of CPU time a second, 21 MB and 23 connection ends per node. Ten per operator had 9.6 ms, 22 MB and 23. |
+| A hundred nodes die and return | 1,620 moves of 4,180 partitions. The logins' p99 was 17 ms. |
+| One operator rotates its keys | A p99 of 97 ms |
+| All load | All 24,500 logins and 2,450 changes succeeded |
+| `cluster.json` with gzip (target 30 KB) | 11,387 bytes at setup, 16,422 with 560 moved ranges, and 12,956 after the rotation |
 
 ## The idle cost
 
