@@ -36,7 +36,7 @@ pub struct ClientConfig {
     ///
     /// A login that opens its envelope after several Argon2id runs gets at least 3 s more.
     /// An operation is extended at most three times. A write that replaces a password waits up to
-    /// 4 s longer for its acknowledgement.
+    /// 4 s longer for its acknowledgement. In a busy process, an operation first queues for at most 30 s.
     pub timeout: Duration,
     /// Whether a login's first Argon2id run postpones `timeout` by its duration. Default: `false`.
     ///

@@ -309,6 +309,7 @@ impl Login {
                 }
                 Action::ProcessEvaluations => self.process_evaluations().await?,
                 Action::Repeat(operators) => {
+                    self.exchange.operation.adopt_cluster();
                     self.exchange.driver.renew_shedding_tag(&self.exchange.operation);
                     self.send_start(operators, None);
                 }

@@ -53,6 +53,25 @@ fn login_after_any_change_opens_no_connection_and_adopts_the_document() {
 }
 
 #[test]
+fn wrong_password_after_a_retirement_opens_no_connection_beside_a_paused_operator() {
+    for (operator, round_trips) in iproduct!(2..=5, [[1; 5], [10, 20, 35, 50, 100]]) {
+        let fixture = Fixture::new(3);
+        let client = fixture.create_routed_client(Udp::Open, None);
+        let documents = fixture.prepare_rotation(get_name(operator).operator);
+        documents.into_iter().for_each(|it| fixture.publish_cluster(it));
+        fixture.pause(get_name(1));
+        fixture.advance_time(OUTAGE_DURATION);
+        fixture.set_round_trips(round_trips);
+        let capture = fixture.capture_packets();
+        let (result, duration) = fixture.log_in_with(&client, "wrong", None);
+        assert_eq!(result.unwrap_err(), ClientError::InvalidCredentials);
+        let case = format!("operator {operator}, {round_trips:?}: {duration:?}");
+        assert_eq!(capture.list_receivers(Carrier::Https), [0; 0], "{case}");
+        assert!(duration < SECOND, "{case}");
+    }
+}
+
+#[test]
 fn updates_that_exceed_the_pages_or_that_a_node_refuses_arrive_as_the_whole_document() {
     for (update_count, is_refused) in [(200, false), (1, true)] {
         let fixture = Fixture::new(1);
