@@ -210,6 +210,24 @@ fn partitions_that_two_balancers_have_staged_move_once_and_one_stays() {
     assert_eq!(fixture.run_round(&[]), [1, 160, 139]);
 }
 
+/// Two balancers have staged the partitions at nodes 2 and 3, and node 2 has got them.
+#[test]
+#[should_panic(expected = "a lag of 1 s moves partitions")]
+fn known_issue_copy_that_was_staged_for_another_node_needs_a_slow_source() {
+    let mut fixture = Fixture::new(3);
+    let staged_ranges = vec![(PartitionRange { first: Partition(0), last: Partition(9) }, true)];
+    fixture.get_report(1).load = SLOW_LOAD;
+    fixture.get_report(2).staged_ranges = staged_ranges.clone();
+    let plan = fixture.plan_moves(&[]);
+    fixture.publish_plan(&plan);
+    fixture.complete_moves();
+    assert_eq!(fixture.get_report(2).served_ranges.len(), 110);
+    fixture.get_report(3).staged_ranges = staged_ranges;
+    assert_eq!(fixture.plan_moves(&[]).moves, []);
+    fixture.get_report(2).load = LoadHistory { lag_s: 1, health_s: 0, ..HEALTHY_LOAD };
+    assert!(fixture.plan_moves(&[]).moves.is_empty(), "a lag of 1 s moves partitions");
+}
+
 #[test]
 fn two_operators_begin_at_different_partitions_of_a_range() {
     let mut fixture = Fixture::new(2);
