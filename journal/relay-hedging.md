@@ -80,3 +80,6 @@ The price is that a silent relay costs a client that has only relays 3.3 s in pl
 
 **The last row is open.** Once a round takes over 3.3 s, the retries triple the connections, and the collapse lasts while the load does. The relay has idle CPU then, so its listener refuses nothing. It could stop listening while the round trips of its probes to
 all operators are far above their minimum, since those share the machine's network and no client can forge them. That was not built.
+
+Four of the tests in `relay_failover.rs` fail with the hedging client. With one relay and no hedge, the peak's mix at 150 logins/s on loopback served all 4,500 logins while operator 1 was paused for about 24 of 30 s.
+It opened 0.98 connections per operation, against a target of 1.1; that count includes the botnet's guesses, which use datagrams. A resharding and a key rotation were not run.
