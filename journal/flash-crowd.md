@@ -93,3 +93,7 @@ I expected the nodes to be the limit, as at the tenth. With a fifth more of them
 |---|---|---|---|---|
 | 6, commit fca40a7f | 65.6%, and the generators dropped 21% | 63.4% | infinite | 413,515; not within the run's 30 s |
 | 36, commit 297b372b | all 5,400,000 | all 900,000 | 128; 447 ms | 600,205; 6 s |
+
+## Second run: question
+
+Clients now pace their operations by their own backlog, and open no second connection to a slow relay. Do the generators still collapse on the same machines, and what does a killed relay cost without that hedge?
