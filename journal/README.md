@@ -31,6 +31,7 @@ Each page below records a design decision or a measurement, with the options tha
 - [The login service on separate machines](login-on-separate-machines.md)
 - [The login service in an overload](login-overload.md)
 - [The login page's round trips and download](login-page-latency.md)
+- [The delay of a reset at the hourly cap](login-reset-cap.md)
 - [A review of factors, grants and administration](login-review.md)
 - [The login service seals its OpenID Connect state](login-sealed-state.md)
 - [Second factors](login-second-factors.md)
