@@ -18,6 +18,7 @@ Each page below records a design decision or a measurement, with the options tha
 - [Copying partitions across a wide-area network](download.md)
 - [The flash crowd on separate machines](flash-crowd.md)
 - [The generator's CPU under the flash crowd](generator-wake-ups.md)
+- [Following the guides from a clean clone](guide-review.md)
 - [A scrub whose cost follows the changes](incremental-scrub.md)
 - [Five operators of 200 nodes](large-cluster.md)
 - [Making the load model collapse](load-model-collapse.md)
