@@ -115,12 +115,14 @@ The difference also includes the changes to the relay and the client between the
 
 | The service's ms per login | Before | After |
 |---|---|---|
-| ES256, a new deployment for each sample of 8 s | 1.70, 1.28 | 1.65, 1.49 |
-| RS256, the same | 2.00, 1.70 | 2.04, 1.76 |
-| PostgreSQL, per ES256 login | 0.23, 0.26 | 0.28, 0.27 |
+| ES256, a new deployment for each sample of 8 s | 1.70, 1.28, 1.94\* | 1.65, 1.49, 1.58 |
+| RS256, the same | 2.00, 1.70, 2.38\* | 2.04, 1.76, 1.78\* |
+| PostgreSQL, per ES256 login | 0.23, 0.26, 0.51\* | 0.28, 0.27, 0.76 |
 | ES256, both running, ten alternating samples of 3 s: median (range) | 1.34 (1.19 to 1.47) | 1.44 (1.30 to 1.55) |
+| The same under `perf`, two samples of 5 s | 2.04\*, 2.10\* | 2.50\*, 2.65\* |
 
-Separate deployments differed by more than the limit, so the last row decides: **7% more**, and 3 to 11% in each of its pairs. A refresh took 0.129, 0.134 and 0.138 ms at 6,000 a second.
+A star marks an overloaded sample, in which 4 to 47% of the logins failed, and whose cost includes them. The two profiles differ by at most 0.54% in any function.
+Separate deployments differed by more than the limit, so the ten pairs decide: **7% more**, and 3 to 11% in each of its pairs. A refresh took 0.129, 0.134 and 0.138 ms at 6,000 a second.
 A userinfo call took 0.094, 0.084 and 0.085 at 12,000, which misses its 0.08 on this machine.
 
 A profile of the saturated service was as flat as before: the kernel 25%, TLS's and the tokens' cryptography 13%, copies and allocation 12%, HTTP 12%, the service's code 8%, tokio 7%, the verification of
