@@ -17,3 +17,15 @@ On an attacked account the owner's part has three entries, so the second and thi
 **Fix.** The second is fixed in `bug-kb11-entries-of-correct-passwords.md`, whose `logins_whose_finishes_are_lost_leave_no_entry` and
 `claims_that_are_answered_after_the_timeout_leave_no_entry` test it. That file shows why the first has no fix, and `bug-kb13-simultaneous-logins.md` the third.
 Neither locks an account beyond the overload.
+
+## The 5,173 throttled logins of a starved range
+
+[That run](peak-on-separate-machines.md#fifth-series-runs) did not record their accounts. On one machine, one operator was paused and two nodes ran for 3 ms in every 100, for 40 s. Four accounts had 10 logins a second each.
+
+| Accounts | Logins | `throttled` | Of those, in logins that began over 3 s after the relief |
+|---|---|---|---|
+| The four busy ones | 2,600 | 259 | 7 |
+| All others | 16,900 | 0 | 0 |
+
+So this is the third cause, on busy accounts alone: a login holds its entry or reservation for seconds, and ten a second exceed six entries. The peak has five such accounts in a range, with 12,000 logins in that run.
+No login of the last 10 s was throttled. Admitting more at a time would raise the guess limit, so nothing was changed.

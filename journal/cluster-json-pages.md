@@ -40,3 +40,12 @@ The first relay column ran at 240 a second. After a rotation nearly every login 
 
 A traced run without TLS and with uniform accounts gave 1.11 after new keys, before the last of these fixes. I did not isolate the difference. The refresh waits one measured round trip, which was about 10 ms here, and that may be too short on a busy core.
 A typo and a change still open two connections. After the retirement each typo by datagram opens one, for a cause that I did not find.
+
+## A typo's connection after a retirement
+
+The simulator showed one cause. With three evaluations, a rejection repeats the start to the silent operators, and that repetition kept the operation's old `cluster.json`. It got `UnknownKey` again. If a retry
+had adopted the new document by then, that hint looked like news of a further update. Its page brought nothing, so the client downloaded the whole document by HTTPS, and repeated the start only after 1 s.
+The repetition now adopts the document, as a retry does. `wrong_password_after_a_retirement_opens_no_connection_beside_a_paused_operator` had that connection, and 1.3 s, when the retiring operator was the farthest.
+
+Real processes did not reproduce the 0.039. Twelve alternating runs of 1 s at 120 logins/s, with typos and changes, an old `cluster.json`, one operator paused and no emulated delay, opened 1 connection in 1,536 operations
+before the change and none after it. The relay's column was not measured again.
