@@ -293,3 +293,32 @@ fn value_needs_a_ticket_that_is_valid_at_its_arrival() {
     drop(fixture.block_on(futures::future::select(revocation, Box::pin(fixture.sleep(SECOND)))));
     assert_eq!(send_with_ticket(&session), Err(TicketError::Superseded.into()));
 }
+
+/// The loser logs in again, and three evaluations do not prove that its password is now wrong.
+#[test]
+#[should_panic(expected = "the losing change is unavailable")]
+fn known_issue_change_that_loses_beside_two_silent_operators_reports_the_competing_write() {
+    let fixture = Fixture::new(11);
+    let winner = fixture.create_client_through(&[1, 2, 3]);
+    [4, 5].into_iter().for_each(|operator| fixture.pause(get_name(operator)));
+    let first_digest = std::sync::OnceLock::new();
+    fixture.delay_requests(move |_, request| {
+        let Request::AuthorizeValue(ValueRequest { terms, .. }) = request else {
+            return Duration::ZERO;
+        };
+        delay_if(*first_digest.get_or_init(|| terms.value_digest) == terms.value_digest, 3 * SECOND)
+    });
+    let (result, ()) = fixture.block_on(futures::future::join(
+        fixture.client.change_password(USERNAME, PASSWORD, "the losing phrase", Default::default()),
+        async {
+            fixture.sleep(SECOND / 2).await;
+            let change =
+                winner.change_password(USERNAME, PASSWORD, NEW_PASSWORD, Default::default());
+            change.await.unwrap();
+        },
+    ));
+    fixture.log_in(NEW_PASSWORD).0.unwrap();
+    let error = result.unwrap_err();
+    assert!(!matches!(error, ClientError::Unavailable(_)), "the losing change is unavailable");
+    assert!(matches!(error, ClientError::Conflict | ClientError::InvalidCredentials), "{error}");
+}
