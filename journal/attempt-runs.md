@@ -69,3 +69,27 @@ name was about 105 us from 300 s on, and 115 at the end.
 
 **The rebuild took 47 s, against 18 without the flood,** with five names per account, and the sources on the same two cores. An import now writes in batches and skips repeated entries, and later
 copies skip the runs that the first covered. Each source still sends every attempt, so a name costs 344 bytes and four imports. Comparing digests first would help only against a flood that reaches all operators alike.
+
+## Two guess windows again
+
+`scripts/measure-flood` repeats that run, and keeps each second's metrics. **The earlier run was not at half of the capacity.** Five nodes on two cores evaluated at most 3,500 to 4,300 names a second in one ramp, and up to 3,400
+in a later one. A name also costs the generator 320 us, so 3,200 a second filled its one core, and the logins shared that process. They now have their own, and no login failed in any run. The 205 failures were not reproduced,
+so the generator's backlog is their likely cause, and not a proven one.
+
+Each row is one run with 50 logins a second. Builds competed for the cores, and the host took up to a sixth of their time.
+
+| Names/s; seconds; accounts | Failed logins | Node's CPU per attempt, us | Stored names per account | Rebuild before; after, s |
+|---|---|---|---|---|
+| 2,000; 1,200; 280,000. Another job saturated the machine, and the generator dropped a third of the names. | 0 of 60,000 | 160, rising to 625 | 1.8 | 19.6; 53.3, void |
+| **1,400; 1,200; 200,000,** with the larger scans below | 0 of 60,000 | 231 at first, 218 at the end | 4.6 | 19.3; 29.2: **1.5 times** |
+| 1,500; 360; 110,000 | 0 of 18,000 | 222 to 233 | 4.9 | 11.3; 21.2: **1.9 times** |
+
+In the second run the database stayed at 435 MB from 700 s on, and the anonymous memory at about 270 MB. It grew by 101 bytes per attempt, which confirms the sizing guide's 370 MB for each 1,000 names a second.
+
+The rebuild's ratio follows the names per account, so **it still exceeds two above about five.** No single cause stands out. At four names per account, decoding and importing attempts is about a quarter of the claimant's
+background threads, and reading runs 8% of a source's.
+
+| Option | Why not |
+|---|---|
+| Export 512 rows per scan in place of 128, because each scan first reads a block of every run, and remove a partition's progress by key, which is 2% of the claimant | Built for the second run, and not kept. Its own gain was not measured, and the host's speed varied by more than the estimated tenth. |
+| Round imported expiries up, so that a later source rarely rewrites the row | Entries would count for longer. |

@@ -33,3 +33,8 @@ By calculation, only the 59 MiB of records' leaves grow faster than the interval
 
 The test `every_later_scrub_erases_what_was_replaced_before_it` failed without the written pages, without the freed pages, and without the
 zeroing of overflow pages.
+
+## In a whole node
+
+Five nodes with 500,000 accounts (821 MiB) got the peak's workload at that scale, with 6.25 changes a second. After the full scrub of the start, each of three scrubs read 5 MiB, by the thread's `rchar`. The last two
+were about 62 s apart, so that is 0.5% of 16 MiB/s. A small database flatters the figure, because few changes fall into one interval. The processes had a low priority on an overloaded machine, and a fifth of the logins failed.

@@ -49,3 +49,32 @@ about 235,000 logins; their cause was not isolated. No run used a real control g
 `scripts/measure-overload memory` gave five nodes with 100,000 accounts 1,750 to 3,500 logins/s, 175 changes/s, session checks and 30 s of 7,000 unknown names a second,
 and paused one for 60 s. Their anonymous memory peaked at 100 to 114 MiB under that load, and at 153 during the preload. That was before the buffers for peers
 were scaled. The generators lagged by 26 s, so the load was lower and more uneven than stated. The kernel's socket buffers add up to 32 MiB.
+
+## In a real control group
+
+Five nodes with 100,000 accounts and a relay each had a version 1 memory group of 256 MiB, and no `limits.memory_mib`. All six found the limit, and the kernel killed none. They shared three cores with
+the generators, so most loads were overloads. Version 1 counts TCP's buffers apart from the limit, so add the two figures for version 2. `memory.high` exists only there, and has only a unit test.
+
+| Load, one after another | The largest node: anonymous + TCP, MiB | The relay |
+|---|---|---|
+| The bulk preload | 70 + 1 | 4 |
+| Logins, changes, checks, unknown names, and a pause of 25 s | 94 + 13 | 4 |
+| A rebuild | 90 + 4 | 4 |
+| 1,000 logins/s through the relay | 94 | 39 |
+| Pipelined requests whose responses nobody reads: 718 connections to a node, 4,000 to the relay | 112 + 19 | 42 + 42 |
+| Incomplete requests | 105 | 55 + 1 |
+
+## Connections that read nothing
+
+The relay's [fix for socket buffers](relay-memory.md#a-flood-that-this-missed) had not reached the node. Each connection could also keep its own copy of `cluster.json`, although it counts as 128 KiB.
+The tests `memory_limit::unread_downloads_*` pipeline downloads on 500 connections under a limit of 256 MiB:
+
+| `cluster.json` | Before, in a release build: resident + sockets, MiB | Now, in a debug build |
+|---|---|---|
+| That of five nodes | 70 + 998 | 78 + 23 |
+| 430 KB | 161 + 798 | 101 + 2 |
+
+Client listeners now bound both queues as the relay's do. Responses over 32 KiB share an eighth of the limit and close their connection, because hyper keeps the capacity of its write buffer. The two changes were not
+measured apart. Sharing one encoded document was rejected, because a sealed reply differs for each channel.
+
+**Cost.** One source that reads nothing can hold that whole budget until its connections time out, and other downloads of a large document from that node then get 503.

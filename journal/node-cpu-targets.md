@@ -75,3 +75,39 @@ For an unknown name, the kernels are 29%, the peers' checks 7% and the store's l
 
 One slot per login in place of four tables looked like the next step. The tables' own lookups are 4% of the profile. The four have different keys and lifetimes, so a slot
 would still need three indexes.
+
+## Beside release 0.4.1, on an overloaded host
+
+`splitpass-bench one-node` is now the generator that talks to one node. The measured node had a million accounts on the disk, and its peers had theirs in memory. The versions alternated twice, after a first run of the new one
+under a profiler. The other 24 cores were overloaded, and `opaque-ke`'s cryptography took 242 to 371 us in place of 233 to 254. **So these figures compare the versions, and do not replace those above.** Each is from 4 to 13 s, too short for a checkpoint.
+
+| Work, us | 0.4.1 | Now | Target |
+|---|---|---|---|
+| A plain login on one saturated core | 242, 296 | 147, 130, 152 | 85: missed |
+| `opaque-ke`'s cryptography, just after it | 342, 242 | 291, 285, 371 | 2.3 times: missed in two runs, with 2.0, 2.2 and 2.4 |
+| The same login with AVX2 | 346, 509 | 233, 203, 246 | |
+| The peak's mix at about 5,900/s on four cores, which is below half of the capacity | 333, 493 | 213, 197, 207 | 130: missed |
+| A change, at 150/s beside 1,000 logins/s | 1,784, 1,741 | 809, 513, 1,372 | 1,200: missed in one run |
+| A session check, at 5,000/s | 106, 141 | 37, 30, 40 | 25: missed |
+| An unknown name, at 4,000/s | 192, 211 | 175, 147, 161 | 70: missed |
+| The client with its verifier, at 1,000/s | 1,329, 1,212 | 1,505, 1,476, 1,128 | 600: missed |
+| The median through five nodes of one core at 600/s, with 30,000 accounts on the disk, ms | 11.7, 12.4, 14.3 | 15.4, 16.7, 15.4 | 8: missed |
+
+In the second run of 0.4.1 the node refused half of the unknown names, and fell behind the mix. In the first run of the mix the real generator lagged by 11 s. The saturating generator gave up 0.2 to 0.9% of its logins, because it repeats nothing.
+
+**The median is worse than that of 0.4.1 in all three pairs,** while the node uses 21% of its core in place of 34%. The cause was not isolated. The read interval of 3 ms in place of 2, and the [stretched commit interval](wake-ups.md), are
+the candidates. At 2,000 logins/s, the generator's three cores lagged by seconds with either version, so the median at half of the capacity is still unmeasured.
+
+The profiles of the first run, in percent of the samples, by symbol:
+
+| Part | Plain | Mix | Unknown name | Checks | Changes beside logins |
+|---|---|---|---|---|---|
+| Curve arithmetic and hashes in lanes | 33 | 28 | 31 | 21 | 21 |
+| Scalar cryptography | 7 | 6 | 4 | 3 | 6 |
+| The kernel | 28 | 27 | 37 | 44 | 39 |
+| The node's logic | 12 | 14 | 9 | 9 | 12 |
+| The store | 4 | 6 | 5 | 5 | 4 |
+| Allocation and copies | 8 | 10 | 7 | 7 | 7 |
+| Other libraries | 8 | 9 | 8 | 10 | 13 |
+
+Cryptography and the kernel are 61 to 72% of each. Outside them only `memmove`, with 3 to 5%, is well above 2%, so no change was made.

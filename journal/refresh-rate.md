@@ -73,3 +73,6 @@ The first version left capacity unused, and was still above its 60% after 12 s o
 - The step assumed 2 ms per refresh, and it takes [under 1](change-cost.md). A node now adds 500 refreshes a second per unused core. That stays stable up to 4 ms per refresh.
 
 At 2,000 logins/s a node refused the starts of 3 to 8% of the refreshes. The cause was not traced. Such a refresh waits for the next login.
+
+A later run had 500,000 accounts, and five nodes that shared three busy cores with the generator. They refreshed 155 to 199 credentials a second beside 400 logins/s. At 1,000 logins/s those cores were saturated, and the rate fell to between 47 and 87.
+All 21,000 logins succeeded, the second step's with a p99 of 5.9 s.
