@@ -1,5 +1,91 @@
 # Promise checks
 
+## Ninth check, at `5f6b9a0d`
+
+This is a check by a language model that wrote none of the checked code. It is neither a person's review nor an audit. Its Python recorder and
+checker are new, share no code with `tools/history`, and are not in the repository. The checker searches for a linearization of each account's operations.
+
+No run had a wrong result, a lost write or an excess guess. The check found [three lesser faults](#findings), and the balancer did not always replace a dead node completely.
+
+### Workload and faults
+
+Five operators ran three nodes each, of a release build, with 48 partitions, L = 12, the minimal Argon2 profile and data in memory. Each node had a network namespace, behind
+a router whose rules dropped packets silently. Each operator ran two balancers, with `--slow-after 12 --return-after 45` and the default `--dead-after`. Everything shared three cores with other jobs.
+
+Sixty-five threads ran the `splitpass` program over datagrams, HTTPS, a relay, and networks without UDP or without TCP, through random subsets of operators. They registered, logged in, changed, reset,
+deleted, rotated account keys, raced writes, killed changes, verified sessions across writes, tried replaced secrets and guessed. `splitpass-bench load` added 150 logins,
+40 session checks, 20 stuffing attempts and 3 changes a second. The faults of one run, in seven minutes:
+
+1. One node was killed or cut off for over five minutes, and then returned. Three or four were slowed, two of them at once. One move lost its source or destination just after its publication.
+2. Meanwhile, up to two other operators' nodes were killed, paused, cut off in one or both directions, wiped, killed during a rebuild, or rolled back. Clients' packets were lost in bursts, and the relay was killed and paused.
+3. One operator added a node, replaced a killed one, and restarted its nodes in turn.
+4. Two operators missed writes, and then formed the only quorum with a third. Three were paused, and two were partitioned from three.
+5. With all nodes on one core, 6,000 stuffing attempts a second made them shed. Then all were killed, and the accounts were tried again through three operators.
+
+Exit statuses, process states, metrics or audit lines confirmed each fault but the bursts of loss, and audit lines each move.
+
+A rejection through exactly three operators proves an entry at each. So most guessers filled three operators, and kept asking each of them together with the other two. That detects one
+operator that forgets, which the cluster's total would hide.
+
+### Promises and evidence
+
+The figures are from the run with seed 11: 15,381 commands on 744 accounts, 36 faults and 209 takeovers of a partition.
+
+| Promise | Evidence |
+|---|---|
+| An acknowledged write survives, each version has one write, and an `unavailable` write changes nothing. | Every account had a linearization, with 2,465 acknowledged writes. Each of the 225 that were killed or had an unknown outcome fitted, within 10 s of a quorum or never. |
+| A replaced password, recovery code or ticket never works. | None did, in 2,539 rejected logins and writes, which include the guesses. |
+| A write that ends a password waits for the leases. | None ended within 2.95 s of the start of a login with that password. 1,257 such pairs had begun within 3 s. |
+| A session is accepted once, with the client's key and subject, and only while its password is current. | `verify` accepted 1,444 and refused 1,819 revoked, replayed, forged or misdirected ones. |
+| A correct password logs in whenever three operators are reachable. | All 12,493 operations that needed a verdict got one, 4,677 of them during a fault. The checker excused 72 unproven rejections, and two writes that a competing one made `unavailable`. |
+| A known device is not locked out. | That includes 362 logins of attacked accounts' owners. |
+| At most floor(5L/3) wrong guesses, also for unknown names. | Of 3,305 guesses on 141 accounts, an account had at most 10 of 10 tested for an outsider, 13 of 13 with tickets, and 18 of 20 with the device key too. |
+| A rebuild, resharding or move keeps the entries. | No operator evaluated more than its part. 444 guesses that needed a full operator after its takeover were throttled. |
+| Completed logins leave no entry. | Of 370 reports by `show-attempts`, five had one entry more than the account's failed attempts. Earlier runs had up to three, which the documents allow. |
+| A write travels as two datagrams. | 456 writes succeeded with TCP blocked, and 398 through the relay alone. |
+| A change takes one login. | Ten changes caused 50 evaluations. |
+| A login beside two paused operators opens no connection, and sends at most 15 packets. | By the kernel's counters, 12 logins opened none and sent 8 to 14. |
+| A wrong password is reported quickly once four operators miss the fifth. | 12 took 314 to 343 ms, without a connection. |
+| An account key survives every write by password or code, differs by account and audience, and only a reset by ticket or a deletion destroys it. | 2,562 reads of 1,140 keys and 439 of previous keys fitted the linearization. |
+| Clients of 0.4.1 log in to an account with a key, and cannot lose it. | Three logins succeeded, and six writes were `unavailable`. |
+| The balancer relieves a slow node, and none after a pause or restart. Two balancers fork nothing. | All four slow nodes gave up 5 to 14 partitions, within 28 to 66 s. No chain forked. Two published moves used a leftover copy. |
+| It replaces a dead node after five minutes, and no sooner. | 11 of 16 partitions were served after 310 s. **The other five were moved only at 349 s**, just before the node's return, because a sibling had not been healthy for long enough. |
+| Stored state and logs hold no secret. | 483 MiB of nodes' files, logs and client state held no password, code, session key or account key. The search found a planted one. |
+
+The generator had no wrong result or violation. 60,685 of its 63,000 logins succeeded, but it lagged by 10 s at p99, so they say nothing about availability.
+
+**Controls.** The checker detected all 570 edits of that record, of 37 kinds, with at least one for each rule.
+
+### All runs
+
+| Build | Seed | Load average, start and end | Commands | What the checker reported at first |
+|---|---|---|---|---|
+| `84df5df1` | 1 | 107, 152 | 14,526 | 14 accounts whose `rst` outlasted a deletion, which the checker's model had cleared. Four changes that lost to a reset or waited for one. One pause that ended early. |
+| `84df5df1` | 2 | | | Nothing: the recorder failed after 251 s. |
+| `84df5df1` | 2 | Over 500 | 13,378 | Only the commands were checked, because the generator did not end. A wrong password was throttled after four failed attempts, beside two rebuilt nodes; the entries were not read. The siblings were too busy for 14 of the dead node's partitions. |
+| `eda5abf7` | 3 | 213, 116 | 14,055 | A move of a leftover copy. Two slowed nodes that kept up, so later runs slow a node until it reports a lag. A losing registration that was `unavailable` in a partition: by the code, its look-up is an unproven rejection. |
+| `eda5abf7` | 6 | 72, 91 | 16,263 | Two changes that lost to a change, and a move of a leftover copy. 12 of the dead node's 16 partitions were served by 351 s. |
+| `5f6b9a0d` | 11 | 72, 77 | 15,381 | The dead node's five partitions. Three slow nodes whose takeovers came just after their fault, so the checker now waits 15 s for those. |
+
+From seed 11 on, the balancers had `--max-utilization 100`, because a node counts its wait for a core as work. The checker now excuses the second and third finding.
+
+### Findings
+
+Each is a known issue with a test that is expected to fail.
+
+| Finding | Found by |
+|---|---|
+| Since `b8b07457`, a suspect store's takeover can wait for a dead sibling that never had the partition. Four operators serve meanwhile. | Reading, then the simulator |
+| A change that loses to another write is `unavailable` after the whole timeout if only three operators answer. The documents promised `conflict`. | The record |
+| A second balancer's leftover copy is used as soon as the partition's new owner lags for a second. | The record |
+
+**Review.** The model read the changes to takeovers, the balancer, the login and its delivery since `2206845c`, and found no broken safety invariant. At `150196a6`, in 450 seeds of random moves, hidden claims, suspect restarts and lost rows, no guess was freed.
+By reading, one source can hold a small node's whole budget for large responses. The tests of `a0b13ed3` allow a silent relay 3.3 s in place of 0.5 s, because it removes the
+hedged request. They forbid a second request for a slow response, and the relay tests of 0.4.1 remain.
+
+**Not checked:** power loss, clock steps, key rotation, share recovery and malicious operators or relays; rate limits; latency; the guess bound over a full hour, or for evaluations without a verdict;
+a verifier's acceptance within the lease; the balancer's default times for slow nodes, and its limits on disk space; the npm package, the login service and imports; and secrecy or augmentation beyond that search.
+
 ## Eighth check, at `dce5624`
 
 This is a check by a language model that wrote none of the Rust code. It ran the seventh check's recorder and checker on a release build, once unchanged
