@@ -57,6 +57,7 @@ Each page below records a design decision or a measurement, with the options tha
 - [The cost of a session check and of a password change](session-checks-and-changes.md)
 - [Fewer products in the SIMD back ends](simd-formulas.md)
 - [When a client connects to a silent node](slow-nodes-and-connections.md)
+- [A client process that is briefly starved of CPU](starved-clients.md)
 - [Three operators per login, and why real overloads still miss their targets](three-operators-per-login.md)
 - [Translations and branding](translations.md)
 - [Counting logins that never finish](unfinished-logins.md)
