@@ -83,3 +83,33 @@ three times, and 45, 59 and 55% at ten. The host stalled in the first of each. C
   figures with that option are doubtful.
 - I expected that two slow nodes should serve the same logins. Beside two healthy operators a quorum needs only one of them, so they should serve different ones.
 - A third copy first kept its halved rank. With three operators per login, that gave a bot's copies 1.6 times the odds of separate requests, which a test caught.
+
+## Where the connections come from, and why fewer do not help
+
+A trace of one client in sixteen refuted the guess above. Only a tenth of the connections followed 250 ms of silence. Most came after 3 s, from logins with one or two hints: one of the three responsible operators had served
+the login or had not hinted, and the fourth and fifth send no hint by design. The client cannot tell those two from operators whose UDP is blocked.
+
+So I let all five hint. Five nodes shared one core of a machine with a load average of 80 to 300, and the generators had seven. Each row is one run.
+
+| Load | Variant | Goodput | Connections per operation | Returning devices | Normal after, s | Generators' worst lag, s |
+|---|---|---|---|---|---|---|
+| 3 times 1,000/s | As released | 73% | 0.82 | all | 8 | 0.3 |
+| | Five hints | 73% | 0.15 | all | 11 | 0.2 |
+| 1,800/s | As released | 977/s | 0.56 | all | 1 | 0.006 |
+| | Five hints | 980/s | 0.12 | all | 5 | 0.003 |
+| 3 times 327/s, with much steal | As released | 78% | 1.0 | all | over 12 | 0.09 |
+| 1,200/s, with much steal | As released | 178/s | 0.87 | all | over 12 | 0.3 |
+| 1,200/s, with a sixth of that steal | `--transport datagram` | 793/s | 0.001 | all | 1 | 0.01 |
+| 10 times 375/s, `--node-percent 35` | As released | 22% | 5.9 | 97.3% | over 12 | **9** |
+| | Five hints | 13% | 5.8 | 99.5% | over 12 | **11** |
+| | Five hints, and no cookies in a flood | 5% | 0.06 | all | over 12 | **5** |
+
+**Four fifths of the connections went, and the goodput stayed,** so the change was dropped. Two more hints for every shed login seem to cost what the connections did. The two rows at 1,200/s differ too much in steal to compare.
+
+**Ten times still has no valid run, but it misses by far.** In its first 10 s the generators lagged by at most 40 ms, and 0.6% of the logins of the second 5 s succeeded. Once a node counts the arrivals as a flood it sends
+no `Overloaded` hints, so clients connect, and those connections saturate the generators too. With hints in place of that silence, the goodput was no better.
+
+With `--node-percent 35`, one `outage` run did not serve all waiting logins, and was not normal 12 s later. The run on a whole core was cut off by a time limit. One `busy` run kept 100% of 19 logins/s.
+
+Left out are two runs at a capacity of 900 that the machine did not have then, and four whose generators lagged by 12 to 27 s. In two of those, a process of the lowest priority shared the generators' cores, and displaced
+them under the idle policy; the other two looked alike. The script now uses that policy only while it starves a node.
