@@ -66,6 +66,7 @@ The generator had no wrong result or violation. 60,685 of its 63,000 logins succ
 | `eda5abf7` | 3 | 213, 116 | 14,055 | A move of a leftover copy. Two slowed nodes that kept up, so later runs slow a node until it reports a lag. A losing registration that was `unavailable` in a partition: by the code, its look-up is an unproven rejection. |
 | `eda5abf7` | 6 | 72, 91 | 16,263 | Two changes that lost to a change, and a move of a leftover copy. 12 of the dead node's 16 partitions were served by 351 s. |
 | `5f6b9a0d` | 11 | 72, 77 | 15,381 | The dead node's five partitions. Three slow nodes whose takeovers came just after their fault, so the checker now waits 15 s for those. |
+| `5f6b9a0d` | 12 | 55, 72 | 15,053 | Nothing, with the final checker, which detected all 566 edits. All 16 of the dead node's partitions were served after 309 s. No move was interrupted. |
 
 From seed 11 on, the balancers had `--max-utilization 100`, because a node counts its wait for a core as work. The checker now excuses the second and third finding.
 
