@@ -10,5 +10,5 @@ The table in `node/src/lib.rs` listed six modules that used higher ones, and not
 | **List the remaining upward uses in `upcalls.rs`** | Chosen |
 
 The uses that remain are real: an adoption must put a takeover's rows into its own batch, and a rollback must void what takeovers stored.
-`tests/layers.rs` reads the table and fails on any other import of a higher module. It does not see calls of `Node`'s methods. A script found none that point upward
+`tools/testkit/tests/layers.rs` reads the table and fails on any other import of a higher module. It does not see calls of `Node`'s methods. A script found none that point upward
 on the day of the change. The store depends only on `splitpass-protocol`.

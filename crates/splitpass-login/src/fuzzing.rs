@@ -9,22 +9,23 @@ use serde_json::{Value, json};
 
 pub use crate::administration::parse_list;
 pub use crate::branding::{CATALOG_SEED, parse_catalog};
+pub use crate::config::CONFIG_SEED;
 use crate::config::{Config, parse_json};
 pub use crate::factors::fuzzing::{create_factor_seed, parse_factor};
 use crate::http::find_cookie;
-use crate::oidc::rules::apis::Apis;
-use crate::oidc::rules::authentication::Credentials;
-use crate::oidc::rules::authorization::{
+use crate::pages::ReturnPath;
+use crate::provider::rules::apis::Apis;
+use crate::provider::rules::authentication::Credentials;
+use crate::provider::rules::authorization::{
     AuthorizationRequest, AuthorizationResponse, Login, ResponseTarget,
 };
-use crate::oidc::rules::claims::TokenClaims;
-use crate::oidc::rules::clients::Clients;
-use crate::oidc::rules::dpop::{ProofContext, verify_proof};
-use crate::oidc::rules::keys::SigningKeys;
-use crate::oidc::rules::logout::find_return_url;
-use crate::oidc::rules::parameters::Parameters;
-use crate::oidc::rules::tokens::Hint;
-use crate::pages::ReturnPath;
+use crate::provider::rules::claims::TokenClaims;
+use crate::provider::rules::clients::Clients;
+use crate::provider::rules::dpop::{ProofContext, verify_proof};
+use crate::provider::rules::keys::SigningKeys;
+use crate::provider::rules::logout::find_return_url;
+use crate::provider::rules::parameters::Parameters;
+use crate::provider::rules::tokens::Hint;
 use crate::sealing::SealingKeys;
 use crate::secrets::{decode_base64url, encode_base64url};
 
@@ -59,29 +60,6 @@ pub const JWT_SEEDS: [&str; 3] = [
         r#"{"iss":"keyed","sub":"keyed","aud":["https://login.example"],"exp":1800000060,"jti":"1"}"#,
     ),
 ];
-/// A well-formed input of [`parse_config`].
-pub const CONFIG_SEED: &str = r#"{
-    "origin": "https://login.example",
-    "mail": { "url": "smtps://mail.example", "from": "login@example.com" },
-    "breachedPasswords": { "rangeUrl": "https://range.example/" },
-    "administration": { "port": 3100, "tokens": [] },
-    "webhooks": [{ "name": "all", "url": "https://web.example/events", "events": ["login"],
-        "secrets": ["whsec_AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"] }],
-    "languages": ["en", "pt-BR"],
-    "attempts": { "hook": { "url": "https://web.example/hook", "secret": "0123456789abcdef" } },
-    "trustedProxies": ["loopback", "10.0.0.0/255.0.0.0"],
-    "apis": [{ "resource": "urn:api", "scopes": ["read", "write"], "signingAlgorithm": "EdDSA" }],
-    "clients": [
-        { "client_id": "web", "client_secret": "0c1f2e7d9b", "id_token_signed_response_alg": "EdDSA",
-          "redirect_uris": ["https://web.example/callback"], "resources": { "urn:api": ["read"] },
-          "post_logout_redirect_uris": ["https://web.example/callback"] },
-        { "client_id": "app", "application_type": "native", "token_endpoint_auth_method": "none",
-          "id_token_signed_response_alg": "EdDSA", "redirect_uris": ["http://127.0.0.1/callback"] },
-        { "client_id": "keyed", "token_endpoint_auth_method": "private_key_jwt", "grant_types": [],
-          "id_token_signed_response_alg": "EdDSA", "jwks": { "keys": [
-            { "kty": "OKP", "crv": "Ed25519", "x": "11qYAYKxCrfVS_7TyWQHOg7hcvPapiMlrwIaaPcHURo" }] } }
-    ]
-}"#;
 
 const ISSUER: &str = "https://login.example";
 const NOW: i64 = 1_800_000_000_000;

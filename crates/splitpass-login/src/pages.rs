@@ -7,7 +7,7 @@ use http::StatusCode;
 use http::header::LOCATION;
 use serde::{Deserialize, Serialize};
 
-use crate::factors::FactorPrompt;
+use super::assurance::FactorKind;
 
 const DEFAULT_RETURN_PATH: &str = "/account";
 
@@ -96,6 +96,13 @@ pub struct Application {
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 #[serde(from = "serde_json::Value")]
 pub struct ReturnPath(String);
+
+/// The type of the same name in `apps/login/src/protocol-factors.ts`.
+#[derive(Clone, Serialize)]
+pub struct FactorPrompt {
+    pub username: String,
+    pub kinds: Vec<FactorKind>,
+}
 
 impl Page {
     pub fn create_login(return_path: ReturnPath) -> Self {

@@ -8,10 +8,9 @@ use clap::{Parser, Subcommand};
 use rustix::fs::Mode;
 use rustix::process::{Signal, getpid, kill_process};
 
-use crate::commands::{self, serve};
+use crate::commands::{self, create_secrets_file, serve};
 use crate::config::Config;
 use crate::database::Database;
-use crate::secrets::create_secrets_file;
 
 /// An OpenID Connect provider whose passwords a Splitpass cluster checks.
 #[derive(Parser)]

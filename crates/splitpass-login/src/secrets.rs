@@ -1,7 +1,5 @@
 //! `secrets.json`, and the random values, hashes and MACs that the service stores.
 
-use std::fs::File;
-use std::io::Write as _;
 use std::path::Path;
 
 use anyhow::{Context as _, ensure};
@@ -45,18 +43,6 @@ impl Secrets {
     }
 }
 
-/// Fails if `path` exists.
-pub fn create_secrets_file(path: &Path) -> anyhow::Result<()> {
-    let secrets = Secrets {
-        lookup_key: create_secret(),
-        cookie_keys: vec![create_secret()],
-        signing_keys: crate::oidc::generate_signing_keys()?,
-    };
-    let mut file = File::create_new(path)?;
-    file.write_all(&serde_json::to_vec_pretty(&secrets)?)?;
-    Ok(file.sync_all()?)
-}
-
 /// Returns 256 random bits in base64url.
 pub fn create_secret() -> String {
     encode_base64url(rand::random::<[u8; 32]>())
@@ -79,4 +65,8 @@ pub fn encode_base64url(bytes: impl AsRef<[u8]>) -> String {
 
 pub fn decode_base64url(text: &str) -> Option<Vec<u8>> {
     BASE64_URL_SAFE_NO_PAD.decode(text).ok()
+}
+
+pub fn create_uuid() -> String {
+    uuid::Builder::from_random_bytes(rand::random()).into_uuid().to_string()
 }

@@ -6,16 +6,22 @@ use arc_swap::ArcSwap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio_util::sync::CancellationToken;
 
-use crate::administration::{ClientRegistry, Files};
+use crate::accounts;
 use crate::attempts::Attempts;
 use crate::branding::Branding;
 use crate::config::Config;
 use crate::database::Database;
-use crate::jobs::JOB_NAMES;
+use crate::mail::Mailer;
 use crate::metrics::{LabeledCounter, Metrics};
+use crate::provider::{ClientRegistry, Files, Provider, Settings};
 use crate::sealing::SealingKeys;
 use crate::secrets::Secrets;
-use crate::{accounts, oidc};
+
+/// The values of the metric `job_failures`.
+pub const JOB_NAMES: [&str; 10] = [
+    "expiry", "accounts", "grants", "sessions", "decoys", "cluster", "salts", "attempts",
+    "clients", "webhooks",
+];
 
 pub struct Service {
     /// As at the start. A reload changes no key that is read from here.
@@ -27,9 +33,10 @@ pub struct Service {
     /// Ends the background jobs.
     pub shutdown: CancellationToken,
     pub accounts: accounts::State,
+    pub mailer: Mailer,
     pub attempts: Attempts,
     pub branding: Branding,
-    pub oidc: oidc::Provider,
+    pub oidc: Provider,
     pub clients: ClientRegistry,
     sealing_keys: ArcSwap<SealingKeys>,
 }
@@ -38,15 +45,16 @@ impl Service {
     pub async fn open(config: Config) -> anyhow::Result<Arc<Self>> {
         let secrets = Secrets::read(&config.secrets_file)?;
         // An invalid client, key or text ends the start before a migration.
-        let settings = oidc::Settings::new(&config, &secrets)?;
+        let settings = Settings::new(&config, &secrets)?;
         let branding = Branding::read(&config)?;
         let database = Database::open(&config).await?;
         let metrics = Metrics::default();
         let help = "Failed runs of background jobs";
         Ok(Arc::new(Self {
             accounts: accounts::State::open(&config, &secrets, &database, &metrics).await?,
+            mailer: Mailer::new(&config, &metrics)?,
             attempts: Attempts::new(&config, &metrics),
-            oidc: oidc::Provider::new(settings, &secrets, &database, &metrics),
+            oidc: Provider::new(settings, &secrets, &database, &metrics),
             job_failures: metrics.create_counter("job_failures", help, "task", JOB_NAMES),
             sealing_keys: ArcSwap::from_pointee(SealingKeys::new(&secrets.cookie_keys)),
             lookup_key: secrets.lookup_key.clone(),
@@ -57,6 +65,11 @@ impl Service {
             database,
             metrics,
         }))
+    }
+
+    /// See [`ClientRegistry::refresh`].
+    pub async fn refresh_clients(&self, new_files: Option<Files>) -> anyhow::Result<()> {
+        self.clients.refresh(&self.accounts.store, &self.oidc, new_files).await
     }
 
     pub fn replace_cookie_keys(&self, cookie_keys: &[String]) {

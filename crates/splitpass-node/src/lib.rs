@@ -19,7 +19,8 @@
 //! | `table_scale` | Capacities under a memory limit |
 //!
 //! Two modules are outside the order. `peer` sends and dispatches the messages of all modules, and
-//! `upcalls` lists what a module needs of a higher one. `tests/layers.rs` checks the imports.
+//! `upcalls` lists what a module needs of a higher one.
+//! `tools/testkit/tests/layers.rs` checks the imports.
 
 pub mod admission;
 mod audit_budget;

@@ -14,7 +14,7 @@ use splitpass_protocol::cluster::{ClusterDocument, parse_registrar_key};
 use splitpass_verifier::internal::read_creation_time;
 use splitpass_verifier::{LoginRequest, Nonce, Verifier, VerifierConfig};
 
-use super::logins::build_session_id;
+use super::session_rows::build_session_id;
 use crate::config::{Config, read_text_file};
 use crate::database::{Database, PERMANENT_LIFETIME_MS, Store};
 use crate::error::{ApiError, ErrorCode};

@@ -6,7 +6,7 @@
 use crate::database::{Database, DatabaseError, PERMANENT_LIFETIME_MS, Store, Transaction, params};
 
 /// The key in `items`, for a query that reads the fraction beside other things.
-pub(super) const STORED_KEY: &str = "decoys:rKT6XpnyDVuMrrQ6ZW8BlOuicbOpRpDf2F559dT8EqA";
+pub const STORED_KEY: &str = "decoys:rKT6XpnyDVuMrrQ6ZW8BlOuicbOpRpDf2F559dT8EqA";
 const KEY: &str = "parts-per-million";
 const MILLION: f64 = 1e6;
 /// Usernames are pseudorandom, so the first ones in their index are a uniform sample.
@@ -22,7 +22,7 @@ struct Fractions {
 }
 
 /// Returns the fraction for the counter of [`STORED_KEY`].
-pub(super) async fn convert_counter(
+pub async fn convert_counter(
     database: &Database,
     counter: Option<i64>,
 ) -> Result<f64, DatabaseError> {
@@ -34,7 +34,7 @@ pub(super) async fn convert_counter(
 }
 
 /// Lowers the stored fraction to `configured`, or else to that of the pending accounts.
-pub(super) async fn lower_decoy_fraction(
+pub async fn lower_decoy_fraction(
     database: &Database,
     configured: Option<f64>,
 ) -> Result<f64, DatabaseError> {

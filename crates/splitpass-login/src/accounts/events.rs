@@ -2,78 +2,17 @@
 
 use std::net::IpAddr;
 
-use strum::{EnumIter, IntoEnumIterator as _};
+use strum::IntoEnumIterator as _;
 
-use super::store::{AccountStore, create_uuid};
 use crate::database::{Database, DatabaseError, Transaction, params};
+use crate::event_types::{EventCategory, EventType};
 use crate::http::Browser;
 use crate::metrics::{LabeledCounter, Metrics};
+use crate::secrets::create_uuid;
 use crate::time::get_time_ms;
 
 /// Per account and type. Anyone can cause failures, which must not fill the database.
 const MAX_FAILURE_COUNT: i64 = 100;
-
-/// Only the page learns the result of a login, so anyone can send a `Reported` failure.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    EnumIter,
-    PartialEq,
-    serde::Deserialize,
-    strum::Display,
-    strum::IntoStaticStr,
-)]
-#[serde(rename_all = "snake_case")]
-#[strum(serialize_all = "snake_case")]
-pub enum EventType {
-    Login,
-    Logout,
-    ReportedWrongPassword,
-    ReportedThrottled,
-    ReportedUnavailable,
-    /// No login of the same source has followed the lookup of the username.
-    UnfinishedLogin,
-    WrongLegacyPassword,
-    SuspendedLogin,
-    /// The password was correct, but the account needs a new one.
-    FlaggedLogin,
-    /// The password was correct.
-    FactorRequested,
-    WrongFactor,
-    PasswordLinkRequested,
-    LoginLinkRequested,
-    AddressLinkRequested,
-    Registered,
-    PasswordChanged,
-    PasswordReset,
-    AddressChanged,
-    RecoveryCodeRequested,
-    FactorAdded,
-    FactorRemoved,
-    /// Support staff have removed all factors.
-    FactorsReset,
-    BackupCodesCreated,
-    BackupCodeUsed,
-    SessionEnded,
-    SessionsEnded,
-    GrantEnded,
-    RefreshTokenReused,
-    NewPasswordRequired,
-    Suspended,
-    Resumed,
-    Deleted,
-}
-
-/// Each is listed with its own limit, so that a flood of failures hides no change.
-#[derive(Clone, Copy, EnumIter, PartialEq, strum::IntoStaticStr)]
-#[strum(serialize_all = "snake_case")]
-pub enum EventCategory {
-    Logins,
-    Failures,
-    Links,
-    Changes,
-}
 
 pub struct Event {
     pub time: i64,
@@ -105,26 +44,6 @@ impl From<IpAddr> for EventOrigin {
 impl From<&str> for EventOrigin {
     fn from(source: &str) -> Self {
         Self { source: source.to_owned(), client_id: None }
-    }
-}
-
-impl EventType {
-    fn get_category(self) -> EventCategory {
-        match self {
-            Self::Login | Self::Logout | Self::FactorRequested => EventCategory::Logins,
-            Self::ReportedWrongPassword
-            | Self::ReportedThrottled
-            | Self::ReportedUnavailable
-            | Self::UnfinishedLogin
-            | Self::WrongLegacyPassword
-            | Self::WrongFactor
-            | Self::FlaggedLogin
-            | Self::SuspendedLogin => EventCategory::Failures,
-            Self::PasswordLinkRequested | Self::LoginLinkRequested | Self::AddressLinkRequested => {
-                EventCategory::Links
-            }
-            _ => EventCategory::Changes,
-        }
     }
 }
 
@@ -162,37 +81,6 @@ pub(super) async fn store_event(
         transaction.execute(sql, params![id, kind.to_string(), kept_count]).await?;
     }
     Ok(())
-}
-
-/// Stores the event of an account's deletion, if a webhook may need it.
-pub(super) async fn store_deletion_event(
-    store: &AccountStore,
-    transaction: &Transaction,
-    account_id: &str,
-    EventOrigin { source, client_id }: &EventOrigin,
-) -> Result<(), DatabaseError> {
-    let sql = "INSERT INTO events (account_id, sealed_account_id, time, type, source, client_id)
-        SELECT $1, $2, $3, 'deleted', $4, $5 WHERE EXISTS (SELECT 1 FROM webhook_cursors)";
-    let (pseudonym, sealed_id) =
-        (store.derive_pseudonym(account_id), store.seal_account_id(account_id));
-    let values = params![pseudonym, sealed_id, get_time_ms(), source, client_id.as_ref()];
-    transaction.execute(sql, values).await.map(drop)
-}
-
-/// The events that a webhook lacks stay until it has them, under the account's pseudonym.
-pub(super) async fn delete_events(
-    store: &AccountStore,
-    transaction: &Transaction,
-    account_id: &str,
-) -> Result<(), DatabaseError> {
-    transaction.acquire_lock(&format!("events {account_id}")).await?;
-    let sql = "UPDATE events SET account_id = $2, sealed_account_id = $3
-        WHERE account_id = $1 AND time >= (SELECT min(time) FROM webhook_cursors)";
-    let (pseudonym, sealed_id) =
-        (store.derive_pseudonym(account_id), store.seal_account_id(account_id));
-    transaction.execute(sql, params![account_id, pseudonym, sealed_id]).await?;
-    let sql = "DELETE FROM events WHERE account_id = $1";
-    transaction.execute(sql, params![account_id]).await.map(drop)
 }
 
 /// Returns the newest `limit` events of `category` after `start_time`, the newest first.

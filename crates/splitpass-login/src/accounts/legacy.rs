@@ -15,10 +15,10 @@ use zeroize::Zeroizing;
 
 use super::cluster::{ClusterClient, convert_code};
 use super::decoys::lower_decoy_fraction;
-use super::store::create_uuid;
 use crate::config::{LegacyConfig, read_text_file};
 use crate::database::{Database, params};
 use crate::error::{ApiError, ErrorCode};
+use crate::secrets::create_uuid;
 
 /// With this niceness, a hash gets a tenth of a processor that a request also needs.
 const HASH_NICENESS: i32 = 10;

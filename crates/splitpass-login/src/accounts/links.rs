@@ -10,10 +10,10 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::account::Account;
+use super::factor_rows::delete_pending_login;
 use super::store::{AccountStore, AccountTransaction};
 use crate::database::{Database, DatabaseError, Store};
 use crate::error::{ApiError, ErrorCode};
-use crate::factors::PendingLogin;
 use crate::http::Browser;
 use crate::pages::ReturnPath;
 use crate::secrets::hash_secret;
@@ -244,7 +244,7 @@ pub async fn forget_browser(database: &Database, browser: &Browser) -> Result<()
 
 pub(super) async fn forget_browser_id(database: &Database, id: &str) -> Result<(), DatabaseError> {
     Store::new(database, "claim").replace_by_tag(id, &ENDED_CLAIMANT).await?;
-    PendingLogin::delete(database, id).await?;
+    delete_pending_login(database, id).await?;
     Store::new(database, "permit").delete_by_tags(&[id]).await?;
     Store::new(database, "completion").delete_by_tags(&[id]).await
 }

@@ -8,23 +8,23 @@ use std::time::Duration;
 use const_format::concatcp;
 use http::HeaderValue;
 
+use super::State;
 use super::account::{Account, CodeSerials};
 use super::cluster::VerifiedLogin;
-use super::events::EventType;
-use super::sessions::{
-    Session, SessionCookie, StoredToken, TOMBSTONE_LIFETIME_MS, end_sessions, store_login_events,
+use super::session_rows::{
+    TOMBSTONE_LIFETIME_MS, create_session_id, end_sessions, store_login_events,
     store_redated_login_event,
 };
+use super::sessions::{Session, SessionCookie, StoredToken};
 use super::store::{AccountStore, AccountTransaction};
+use crate::assurance::FactorKind;
 use crate::config::Config;
 use crate::database::{BatchQuery, Database, DatabaseError, Row, Store, params};
 use crate::error::{ApiError, ErrorCode};
-use crate::factors::FactorKind;
+use crate::event_types::EventType;
 use crate::http::{Browser, Cookie};
 use crate::secrets::{create_secret, hash_secret};
-use crate::service::Service;
 use crate::time::get_time_ms;
-use crate::webhooks::MAX_COMMIT_DELAY_MS;
 
 /// A logout that is further ahead was recorded by a wrong clock, and must not lock its user out.
 const MAX_CLOCK_SKEW_MS: i64 = 2000;
@@ -76,6 +76,9 @@ pub(super) const PLAIN_LOGIN_QUERY: BatchQuery = BatchQuery {
             (SELECT saved_code_serial FROM accounts WHERE username = $9) AS saved_code_serial"
     ),
 };
+
+/// The event of a plain login that commits later than this gets a new time.
+pub const MAX_COMMIT_DELAY_MS: i64 = 3000;
 
 /// A session whose cookies may be sent once it is committed.
 pub struct NewSession {
@@ -145,11 +148,12 @@ impl Draft {
 /// Starts a session with one shared statement, if the login's password is the recorded one and the
 /// browser has no row. Otherwise it changes nothing.
 pub async fn try_plain_login(
-    service: &Service,
+    state: &State,
+    config: &Config,
     browser: &Browser,
     login: &VerifiedLogin,
 ) -> Result<Option<NewSession>, DatabaseError> {
-    let (state, draft) = (&service.accounts, Draft::new(&service.config, browser, login));
+    let draft = Draft::new(config, browser, login);
     let (id, mut parameters) = (login.id.clone(), draft.list_values(&login.id));
     parameters.extend(params![
         &login.username,
@@ -160,8 +164,8 @@ pub async fn try_plain_login(
     ]);
     let Some(row) = state.session_inserter.run(parameters).await? else { return Ok(None) };
     let Draft { secret, browser_secret, token, login_time, .. } = draft;
-    if !service.config.webhooks.is_empty() && get_time_ms() - login_time > MAX_COMMIT_DELAY_MS {
-        let transaction = service.database.begin().await?;
+    if !config.webhooks.is_empty() && get_time_ms() - login_time > MAX_COMMIT_DELAY_MS {
+        let transaction = state.store.database.begin().await?;
         store_redated_login_event(&transaction, &id).await?;
         transaction.commit().await?;
     }
@@ -328,16 +332,6 @@ pub async fn log_out(
             return logouts.set(&browser_id, &time, TOMBSTONE_LIFETIME_MS, None).await;
         }
     }
-}
-
-/// For a row that no challenge identifies.
-pub fn create_session_id() -> String {
-    build_session_id(get_time_ms(), &create_secret())
-}
-
-/// An id starts with its time, so that insertions touch few pages of the index.
-pub(super) fn build_session_id(time: i64, unique_text: &str) -> String {
-    format!("{time:011x}{}", &hash_secret(unique_text)[..22])
 }
 
 /// Ends the browser's locked rows, so that it can get another.

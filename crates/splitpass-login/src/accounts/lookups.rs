@@ -2,10 +2,10 @@
 
 use const_format::concatcp;
 
+use super::State;
 use super::decoys::{STORED_KEY, convert_counter};
 use crate::database::{BatchQuery, params};
 use crate::error::ApiError;
-use crate::service::Service;
 
 const COLUMNS: &str = concatcp!(
     "accounts.username, CASE WHEN has_legacy_account = 1 THEN accounts.id END AS legacy_id,
@@ -34,8 +34,8 @@ pub(super) const LOOKUP_QUERY: BatchQuery = BatchQuery {
 
 /// Returns the username of [`super::AccountStore::look_up`], and whether the login may need the
 /// imported password. An unknown address may be a decoy.
-pub async fn look_up_login(service: &Service, email: &str) -> Result<(String, bool), ApiError> {
-    let (state, database) = (&service.accounts, &service.database);
+pub async fn look_up_login(state: &State, email: &str) -> Result<(String, bool), ApiError> {
+    let database = &state.store.database;
     let first_username = state.store.derive_username(email, 0);
     let row = state.account_finder.run(params![email, &first_username]).await?;
     let row = row.ok_or_else(|| anyhow::anyhow!("the lookup returned no row"))?;

@@ -6,12 +6,12 @@ use serde::{Deserialize, Serialize};
 use splitpass_client::{Certified, SessionClaims, Token};
 use splitpass_protocol::Epochs;
 
+use super::State;
 use super::account::Account;
 use super::cluster::VerifiedLogin;
 use super::sessions::{SESSION_CONDITION, StoredToken};
 use crate::database::{Database, DatabaseError, PERMANENT_LIFETIME_MS, Store, params};
 use crate::error::ApiError;
-use crate::service::Service;
 use crate::time::get_time_ms;
 
 /// See "Accepting a loss" in `docs/internals/recovery.md`.
@@ -46,10 +46,10 @@ pub async fn save_password_login(
 ///
 /// It may ask the operators, so call it outside a transaction.
 pub async fn find_lost_password(
-    service: &Service,
+    state: &State,
     login: &VerifiedLogin,
 ) -> Result<Option<i64>, ApiError> {
-    let (cluster, database) = (&service.accounts.cluster, &service.database);
+    let (cluster, database) = (&state.cluster, &state.store.database);
     let Some(account) = Account::find_by_username(database, &login.username).await? else {
         return Ok(None);
     };

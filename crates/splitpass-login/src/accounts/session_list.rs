@@ -3,11 +3,12 @@
 use const_format::concatcp;
 
 use super::account::Account;
-use super::events::EventType;
 use super::links::forget_browser_id;
-use super::sessions::{SESSION_CONDITION, end_sessions};
+use super::session_rows::end_sessions;
+use super::sessions::SESSION_CONDITION;
 use super::store::AccountTransaction;
 use crate::database::{Database, DatabaseError, params};
+use crate::event_types::EventType;
 use crate::time::get_time_ms;
 
 pub struct BrowserSession {

@@ -10,17 +10,17 @@ use serde::Serialize;
 use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::session::Token;
 use splitpass_protocol::statement::{Certified, SessionClaims};
-use splitpass_verifier::internal::CHALLENGE_LIFETIME;
 use subtle::ConstantTimeEq as _;
 
+use super::State;
 use super::account::{Account, CodeSerials};
+use super::session_rows::end_account_sessions;
 use super::store::AccountStore;
-use crate::database::{BatchQuery, DatabaseError, Row, Transaction, params};
+use crate::assurance::{FactorKind, Level};
+use crate::database::{BatchQuery, DatabaseError, Row, params};
 use crate::error::ApiError;
-use crate::factors::{FactorKind, Level};
 use crate::http::Browser;
 use crate::secrets::{encode_base64url, hash_secret};
-use crate::service::Service;
 use crate::time::get_time_ms;
 
 /// What [`Session::from_row`] reads from `sessions JOIN accounts`.
@@ -30,8 +30,6 @@ pub const SESSION_COLUMNS: &str = "sessions.id AS session_id, sessions.account_i
 /// Holds for a session that has not ended, whether or not it has expired.
 pub const SESSION_CONDITION: &str =
     "sessions.epoch = accounts.session_epoch AND accounts.email IS NOT NULL";
-/// How long the key of an ended session keeps its challenge used, with room for unequal clocks.
-pub(super) const TOMBSTONE_LIFETIME_MS: i64 = 2 * CHALLENGE_LIFETIME.as_millis() as i64;
 
 pub(super) const FIND_QUERY: BatchQuery = BatchQuery {
     postgresql: concatcp!(
@@ -168,22 +166,18 @@ fn derive_handle(store: &AccountStore, session_id: &str) -> String {
 }
 
 /// Returns the browser's session, if three operators confirm its password.
-pub async fn find_session(
-    service: &Service,
-    browser: &Browser,
-) -> Result<Option<Session>, ApiError> {
-    match find_unconfirmed_session(service, browser).await? {
-        Some(session) if confirm_session(service, &session).await? => Ok(Some(session)),
+pub async fn find_session(state: &State, browser: &Browser) -> Result<Option<Session>, ApiError> {
+    match find_unconfirmed_session(state, browser).await? {
+        Some(session) if confirm_session(state, &session).await? => Ok(Some(session)),
         _ => Ok(None),
     }
 }
 
 /// Asks no operator, so the result must give no access before [`confirm_session`].
 pub async fn find_unconfirmed_session(
-    service: &Service,
+    state: &State,
     browser: &Browser,
 ) -> Result<Option<Session>, ApiError> {
-    let state = &service.accounts;
     let Some(cookie) = SessionCookie::parse(&state.store, browser) else { return Ok(None) };
     match state.session_finder.run(params![cookie.session_id, get_time_ms()]).await? {
         Some(row) if row.get::<String>("secret_hash")? == hash_secret(cookie.secret) => {
@@ -194,96 +188,29 @@ pub async fn find_unconfirmed_session(
 }
 
 /// Returns whether the session's password is current. If not, all sessions of that password end.
-pub async fn confirm_session(service: &Service, session: &Session) -> Result<bool, ApiError> {
-    if is_password_current(service, &session.token).await? {
+pub async fn confirm_session(state: &State, session: &Session) -> Result<bool, ApiError> {
+    if is_password_current(state, &session.token).await? {
         return Ok(true);
     }
-    let transaction = service.database.begin().await?;
+    let transaction = state.store.database.begin().await?;
     end_account_sessions(&transaction, &session.account_id, session.session_epoch).await?;
     transaction.commit().await?;
     Ok(false)
 }
 
 /// Asks three operators, unless the login's lease shows the answer.
-pub async fn is_password_current(service: &Service, token: &StoredToken) -> Result<bool, ApiError> {
-    service.accounts.cluster.is_current(&token.decode()?).await
+pub async fn is_password_current(state: &State, token: &StoredToken) -> Result<bool, ApiError> {
+    state.cluster.is_current(&token.decode()?).await
 }
 
 /// Returns whether a logout would end a session.
-pub async fn can_end_session(service: &Service, browser: &Browser) -> Result<bool, ApiError> {
+pub async fn can_end_session(state: &State, browser: &Browser) -> Result<bool, ApiError> {
     let sql = concatcp!(
         "SELECT 1 FROM sessions JOIN accounts ON accounts.id = account_id
         WHERE (sessions.id = $1 OR browser_id = $2) AND expiry_time > $3 AND ",
         SESSION_CONDITION
     );
-    let id = SessionCookie::parse(&service.accounts.store, browser).map(|it| it.session_id);
+    let id = SessionCookie::parse(&state.store, browser).map(|it| it.session_id);
     let parameters = params![id, browser.get_id(), get_time_ms()];
-    Ok(service.database.query_optional(sql, parameters).await?.is_some())
-}
-
-/// Ends the account's sessions up to `max_epoch`.
-pub(super) async fn end_account_sessions(
-    transaction: &Transaction,
-    account_id: &str,
-    max_epoch: i64,
-) -> Result<(), DatabaseError> {
-    let sql =
-        "SELECT id FROM sessions WHERE account_id = $1 AND epoch <= $2 ORDER BY id FOR UPDATE";
-    let rows = transaction.query(sql, params![account_id, max_epoch]).await?;
-    end_sessions(transaction, list_ids(&rows)?).await
-}
-
-/// Ends locked sessions. Each row keeps its key, so that its challenge stays used, and its browser,
-/// whose logins then look for an earlier logout.
-pub(super) async fn end_sessions(
-    transaction: &Transaction,
-    ids: Vec<String>,
-) -> Result<(), DatabaseError> {
-    if !ids.is_empty() {
-        release_sessions(transaction, &ids).await?;
-        let sql = "UPDATE sessions SET login_time = 0, expiry_time = $2, epoch = NULL,
-                is_event_pending = 0, account_id = NULL, secret_hash = NULL, source = NULL,
-                login_client_id = NULL, token = NULL, factor = NULL
-            WHERE id = ANY($1)";
-        transaction.execute(sql, params![ids, get_time_ms() + TOMBSTONE_LIFETIME_MS]).await?;
-    }
-    Ok(())
-}
-
-/// Stores the login events of locked sessions, and makes their applications due for a notice.
-pub(super) async fn release_sessions(
-    transaction: &Transaction,
-    ids: &[String],
-) -> Result<(), DatabaseError> {
-    store_login_events(transaction, ids).await?;
-    let sql = "UPDATE grants SET session_id = NULL WHERE session_id = ANY($1)";
-    transaction.execute(sql, params![ids.to_vec()]).await.map(drop)
-}
-
-pub(super) async fn store_login_events(
-    transaction: &Transaction,
-    ids: &[String],
-) -> Result<(), DatabaseError> {
-    let sql = "INSERT INTO events (account_id, time, type, source, client_id)
-        SELECT account_id, login_time, 'login', source, login_client_id FROM sessions
-        WHERE id = ANY($1) AND is_event_pending = 1";
-    transaction.execute(sql, params![ids.to_vec()]).await.map(drop)
-}
-
-/// Stores the pending login event of a session with the current time.
-pub(super) async fn store_redated_login_event(
-    transaction: &Transaction,
-    id: &str,
-) -> Result<(), DatabaseError> {
-    let sql = "UPDATE sessions SET is_event_pending = 0 WHERE id = $1 AND is_event_pending = 1";
-    if transaction.execute(sql, params![id]).await? == 1 {
-        let sql = "INSERT INTO events (account_id, time, type, source, client_id)
-            SELECT account_id, $2, 'login', source, login_client_id FROM sessions WHERE id = $1";
-        transaction.execute(sql, params![id, get_time_ms()]).await?;
-    }
-    Ok(())
-}
-
-pub(super) fn list_ids(rows: &[Row]) -> Result<Vec<String>, DatabaseError> {
-    rows.iter().map(|row| row.get("id")).collect()
+    Ok(state.store.database.query_optional(sql, parameters).await?.is_some())
 }

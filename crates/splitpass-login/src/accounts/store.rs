@@ -5,12 +5,14 @@ use std::ops::Deref;
 use tokio::sync::Notify;
 
 use super::account::Account;
-use super::events::{self, EventOrigin, EventType};
-use super::sessions;
+use super::events::{self, EventOrigin};
+use super::factor_rows::delete_factors;
+use super::session_rows::end_account_sessions;
 use crate::database::{Database, DatabaseError, Store, Transaction, params};
+use crate::event_types::EventType;
 use crate::metrics::{LabeledCounter, Metrics};
 use crate::sealing::SealingKeys;
-use crate::secrets::{compute_mac, encode_base64url};
+use crate::secrets::{compute_mac, create_uuid, encode_base64url};
 use crate::time::get_time_ms;
 
 /// How many of an address's usernames one query tests.
@@ -214,7 +216,7 @@ impl AccountTransaction<'_> {
         ];
         self.execute(sql, parameters).await?;
         if ends_sessions {
-            sessions::end_account_sessions(self, &account.id, account.session_epoch - 1).await?;
+            end_account_sessions(self, &account.id, account.session_epoch - 1).await?;
         }
         if account.email != old_email {
             self.delete_links(&old_email).await?;
@@ -230,7 +232,7 @@ impl AccountTransaction<'_> {
         self.execute(sql, params![&account.id, get_time_ms() + cleanup_delay_ms]).await?;
         self.delete_links(&account.email).await?;
         Store::new(self, "password-login").delete(&account.id).await?;
-        crate::factors::delete_factors(self, &account.id).await?;
+        delete_factors(self, &account.id).await?;
         self.delete_history(&account.id).await
     }
 
@@ -267,7 +269,7 @@ impl AccountTransaction<'_> {
         for (account_id, kind, origin) in &events {
             match (account_id.as_deref(), *kind) {
                 (Some(id), EventType::Deleted) => {
-                    events::store_deletion_event(store, &transaction, id, origin).await?
+                    store_deletion_event(store, &transaction, id, origin).await?
                 }
                 (id, kind) => events::store_event(&transaction, id, kind, origin).await?,
             }
@@ -282,9 +284,9 @@ impl AccountTransaction<'_> {
         Ok(())
     }
 
-    pub(super) async fn delete_history(&self, account_id: &str) -> Result<()> {
-        sessions::end_account_sessions(self, account_id, i64::MAX).await?;
-        events::delete_events(self.store, self, account_id).await
+    pub async fn delete_history(&self, account_id: &str) -> Result<()> {
+        end_account_sessions(self, account_id, i64::MAX).await?;
+        delete_events(self.store, self, account_id).await
     }
 
     /// A sign-up link names no account, so no epoch can end it.
@@ -301,6 +303,33 @@ impl Deref for AccountTransaction<'_> {
     }
 }
 
-pub fn create_uuid() -> String {
-    uuid::Builder::from_random_bytes(rand::random()).into_uuid().to_string()
+/// Stores the event of an account's deletion, if a webhook may need it.
+async fn store_deletion_event(
+    store: &AccountStore,
+    transaction: &Transaction,
+    account_id: &str,
+    EventOrigin { source, client_id }: &EventOrigin,
+) -> Result<()> {
+    let sql = "INSERT INTO events (account_id, sealed_account_id, time, type, source, client_id)
+        SELECT $1, $2, $3, 'deleted', $4, $5 WHERE EXISTS (SELECT 1 FROM webhook_cursors)";
+    let (pseudonym, sealed_id) =
+        (store.derive_pseudonym(account_id), store.seal_account_id(account_id));
+    let values = params![pseudonym, sealed_id, get_time_ms(), source, client_id.as_ref()];
+    transaction.execute(sql, values).await.map(drop)
+}
+
+/// The events that a webhook lacks stay until it has them, under the account's pseudonym.
+async fn delete_events(
+    store: &AccountStore,
+    transaction: &Transaction,
+    account_id: &str,
+) -> Result<()> {
+    transaction.acquire_lock(&format!("events {account_id}")).await?;
+    let sql = "UPDATE events SET account_id = $2, sealed_account_id = $3
+        WHERE account_id = $1 AND time >= (SELECT min(time) FROM webhook_cursors)";
+    let (pseudonym, sealed_id) =
+        (store.derive_pseudonym(account_id), store.seal_account_id(account_id));
+    transaction.execute(sql, params![account_id, pseudonym, sealed_id]).await?;
+    let sql = "DELETE FROM events WHERE account_id = $1";
+    transaction.execute(sql, params![account_id]).await.map(drop)
 }

@@ -6,9 +6,10 @@ use splitpass_client::Action;
 use super::new_passwords::flag_accounts;
 use super::search::IdentifierKind;
 use super::{Context, EVENT_SOURCE, Error, Output, Result};
-use crate::accounts::{Account, AccountTransaction, EventType, find_address_problem};
+use crate::accounts::{Account, AccountTransaction, find_address_problem};
 use crate::branding::format_english;
 use crate::database::params;
+use crate::event_types::EventType;
 use crate::factors::remove_factors;
 
 pub(super) enum Change {

@@ -4,7 +4,6 @@ use itertools::Itertools as _;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::operations::OperationKind;
 use super::{COMMAND_SOURCE, Context, Error, Output, Result};
 use crate::database::{Database, DatabaseError, Row, params};
 use crate::log::log_error;
@@ -12,7 +11,6 @@ use crate::secrets::create_secret;
 use crate::time::{format_time, get_time_ms};
 
 const PAGE_SIZE: usize = 500;
-const DELETION_BATCH_SIZE: i64 = 1000;
 
 #[derive(Clone)]
 pub struct Actor {
@@ -50,10 +48,10 @@ pub(super) struct OpenEntry<'a> {
 pub(super) async fn start_entry<'a>(
     database: &Database,
     actor: &'a Actor,
-    kind: OperationKind,
+    operation: &'static str,
     target: Option<&str>,
 ) -> Result<OpenEntry<'a>, DatabaseError> {
-    let (time, operation) = (get_time_ms(), kind.into());
+    let time = get_time_ms();
     let id = format!("{time:011x}{}", &create_secret()[..11]);
     let sql = "INSERT INTO audit_entries (id, time, actor, source, operation, target)
         VALUES ($1, $2, $3, $4, $5, $6)";
@@ -91,13 +89,6 @@ pub(super) async fn list_entries(context: &Context<'_>, query: AuditQuery) -> Re
     };
     let text = entries.iter().map(format_line).join("\n");
     Ok(Output::new(json!({ "entries": entries, "next": next }), text))
-}
-
-/// Deletes a batch of the entries from before `time`, and returns their number.
-pub async fn delete_expired_entries(database: &Database, time: i64) -> Result<u64, DatabaseError> {
-    let sql = "DELETE FROM audit_entries WHERE id IN (
-        SELECT id FROM audit_entries WHERE id < $1 ORDER BY id LIMIT $2)";
-    database.execute(sql, params![format!("{:011x}", time.max(0)), DELETION_BATCH_SIZE]).await
 }
 
 fn convert_row(row: &Row) -> Result<Value, DatabaseError> {

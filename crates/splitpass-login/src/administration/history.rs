@@ -7,8 +7,9 @@ use strum::IntoEnumIterator as _;
 
 use super::{Context, Output, Result};
 use crate::accounts::session_list::list_browser_sessions;
-use crate::accounts::{Account, EventCategory, list_events};
+use crate::accounts::{Account, list_events};
 use crate::database::{Database, params};
+use crate::event_types::EventCategory;
 use crate::factors::list_factors;
 use crate::mail::find_language;
 use crate::oidc::list_offline_grants;

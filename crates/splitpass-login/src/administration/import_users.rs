@@ -12,7 +12,7 @@ use splitpass_rows::{AccessRules, User, UserReader, UserRow};
 use super::files::{InputFile, Rejections};
 use super::search::BATCH_SIZE;
 use super::{Context, Output, Result};
-use crate::accounts::{AccountStore, normalize_address, raise_decoy_fraction};
+use crate::accounts::{AccountStore, decoys, normalize_address};
 use crate::database::{BatchQuery, Row, params};
 use crate::factors::{Factor, convert_factors, insert_imported_factors};
 use crate::time::get_time_ms;
@@ -222,7 +222,7 @@ impl Importer<'_> {
         let accounts = added.map(|(entry, _)| (entry.user.id.as_str(), entry.factors.as_slice()));
         insert_imported_factors(self.store, &transaction, accounts.collect()).await?;
         if outcomes.contains(&Outcome::Added) {
-            raise_decoy_fraction(&transaction).await?;
+            decoys::raise_decoy_fraction(&transaction).await?;
         }
         transaction.commit().await?;
         self.context.yield_write_lock(start_time).await;

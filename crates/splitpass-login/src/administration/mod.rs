@@ -3,7 +3,6 @@
 mod accounts;
 mod audit;
 mod clients;
-mod config;
 mod connections;
 mod error;
 mod files;
@@ -19,23 +18,24 @@ use std::time::Instant;
 use serde_json::Value;
 use tokio::sync::OnceCell;
 
-pub use self::audit::{Actor, delete_expired_entries};
-pub use self::clients::{ClientRegistry, Files};
-pub use self::config::{AdministrationConfig, create_token};
+pub use self::audit::Actor;
 use self::error::Error;
 #[cfg(feature = "fuzzing")]
 pub use self::new_passwords::parse_list;
 pub use self::operations::Operation;
 pub use self::server::start_server;
 use crate::accounts::{AccountStore, ClusterClient};
+use crate::config::hash_token;
 use crate::metrics::Metrics;
+use crate::provider::Files;
+use crate::secrets::create_secret;
 
 /// The `source` of the events that an operation causes.
 const EVENT_SOURCE: &str = "support";
 /// The `source` of a command's audit entry.
 const COMMAND_SOURCE: &str = "command";
 
-type Result<T, E = Error> = std::result::Result<T, E>;
+pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// What an operation needs. A command has no running instance.
 pub struct Context<'a> {
@@ -95,4 +95,11 @@ impl Output {
         self.text = format!("{}\n{warning}", self.text);
         self.json["warning"] = warning.into();
     }
+}
+
+/// Returns a new token and its `sha256`.
+pub fn create_token() -> (String, String) {
+    let token = format!("splitpass_admin_{}", create_secret());
+    let hash = hash_token(&token);
+    (token, hash)
 }

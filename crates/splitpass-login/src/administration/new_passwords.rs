@@ -22,8 +22,9 @@ use splitpass_rows::{ListEntry, ListReader};
 use super::files::{InputFile, MAX_LISTED_ROW_COUNT, Rejections};
 use super::search::{BATCH_SIZE, IdentifierKind, find_ids};
 use super::{Context, EVENT_SOURCE, Output, Result};
-use crate::accounts::{EventType, normalize_address};
+use crate::accounts::normalize_address;
 use crate::database::{Database, DatabaseError, Transaction, params};
+use crate::event_types::EventType;
 use crate::time::get_time_ms;
 
 /// In the order of preference. An `id` beside an `email` may be another system's.

@@ -4,13 +4,13 @@ use serde::Deserialize;
 
 use super::accounts::{self, Change};
 use super::audit::{self, Actor, AuditQuery};
-use super::config::Role;
 use super::files::InputFile;
 use super::import_users::{Import, import_users};
 use super::new_passwords::{self, DateSelection, ListSelection};
 use super::search::{AccountQuery, IdentifierKind, find_account};
 use super::{Context, Error, Output, Result, clients, history};
 use crate::accounts::Account;
+use crate::config::Role;
 
 #[derive(clap::Subcommand, Deserialize, strum::EnumDiscriminants)]
 #[serde(deny_unknown_fields, rename_all = "kebab-case")]
@@ -98,7 +98,7 @@ impl Operation {
         let kind = OperationKind::from(&self);
         let subject = self.find_subject(context).await;
         let target = subject.as_ref().ok().and_then(|(_, target)| target.as_deref());
-        let entry = audit::start_entry(&context.store.database, actor, kind, target).await?;
+        let entry = audit::start_entry(&context.store.database, actor, kind.into(), target).await?;
         let result = match subject {
             Ok((account, _)) => self.execute(context, account).await,
             Err(error) => Err(error),

@@ -29,17 +29,16 @@ use tokio::time::timeout;
 use tokio_util::task::TaskTracker;
 
 use super::audit::{Actor, start_entry};
-use super::config::Role;
 use super::connections::{AnonymousConnections, Connection, MAX_ANONYMOUS_COUNT};
 use super::files::InputFile;
 use super::import_users::Import;
 use super::new_passwords::ListSelection;
 use super::operations::{Operation, OperationKind};
 use super::{Context, Error, Files, Result};
-use crate::config::{convert_json, parse_json};
-use crate::http::{CLOSE_TIMEOUT, Server, open_listener};
+use crate::config::{Role, convert_json, parse_json};
 use crate::log::log_error;
 use crate::metrics::LabeledCounter;
+use crate::server::{CLOSE_TIMEOUT, Server, open_listener};
 
 const DESCRIPTION: &str = include_str!("openapi.yaml");
 const MAX_CONNECTION_COUNT: usize = 2 * MAX_ANONYMOUS_COUNT;
@@ -188,7 +187,7 @@ impl ApiServer {
             let (operation, _file_permit) = match operation {
                 Ok(operation) => operation,
                 Err(error) => {
-                    let entry = start_entry(&service.database, &actor, kind, None).await?;
+                    let entry = start_entry(&service.database, &actor, kind.into(), None).await?;
                     entry.finish(&service.database, Some(&error)).await;
                     return Err(error);
                 }
@@ -198,7 +197,7 @@ impl ApiServer {
             let output = operation.run(&context, &actor).await?;
             // After a failure, the next poll adopts the change.
             if matches!(kind, OperationKind::SetClient | OperationKind::RemoveClient)
-                && let Err(error) = service.clients.refresh(service, None).await
+                && let Err(error) = service.refresh_clients(None).await
             {
                 log_error("cannot load the clients yet", &error);
             }

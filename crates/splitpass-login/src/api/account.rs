@@ -6,16 +6,18 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use splitpass_client::Action;
 
-use super::request::{Body, Empty, LoginProof, Reply, ServiceState, parse_recipient};
+use super::request::{Empty, LoginProof, Reply, ServiceState, parse_recipient};
 use crate::accounts::links::{self, Evidence};
 use crate::accounts::{
-    Account, AccountTransaction, EventType, Session, VerifiedLogin, find_session,
-    find_unconfirmed_session, logins,
+    Account, AccountTransaction, Session, VerifiedLogin, find_session, find_unconfirmed_session,
+    logins,
 };
+use crate::branding::Template;
 use crate::database::{Store, params};
 use crate::error::{ApiError, ErrorCode};
-use crate::http::Browser;
-use crate::mail::{Template, add_address_message, add_notice};
+use crate::event_types::EventType;
+use crate::http::{Body, Browser};
+use crate::mail::{add_address_message, add_notice};
 use crate::service::Service;
 
 /// The page deletes the cluster's record itself, so the cleanup waits for it.
@@ -209,8 +211,11 @@ pub(super) async fn log_out(
     browser: Browser,
     Body(LogoutRequest { owner, is_everywhere }): Body<LogoutRequest>,
 ) -> Reply {
-    let session =
-        if is_everywhere { find_unconfirmed_session(&service, &browser).await? } else { None };
+    let session = if is_everywhere {
+        find_unconfirmed_session(&service.accounts, &browser).await?
+    } else {
+        None
+    };
     let mut transaction = service.accounts.store.begin(&browser).await?;
     logins::lock_browser(&transaction, &browser).await?;
     if is_everywhere {
@@ -230,7 +235,8 @@ pub(super) async fn begin_with_session<'a>(
     browser: &Browser,
     owner: &Owner,
 ) -> Result<(AccountTransaction<'a>, Account), ApiError> {
-    let session = find_session(service, browser).await?.ok_or(ErrorCode::LoginRequired)?;
+    let session =
+        find_session(&service.accounts, browser).await?.ok_or(ErrorCode::LoginRequired)?;
     let transaction = service.accounts.store.begin(browser).await?;
     let account = lock_owner(&transaction, Some(session), owner).await?;
     Ok((transaction, account))
@@ -244,7 +250,7 @@ async fn begin_with_password<'a>(
     login: &VerifiedLogin,
 ) -> Result<(AccountTransaction<'a>, Option<Account>), ApiError> {
     logins::use_challenge(&service.database, login).await?;
-    let session = find_session(service, browser).await?;
+    let session = find_session(&service.accounts, browser).await?;
     let transaction = service.accounts.store.begin(browser).await?;
     let sql = "SELECT * FROM accounts WHERE username = $1 AND subject = $2 FOR UPDATE";
     let row =

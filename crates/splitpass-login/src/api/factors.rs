@@ -11,13 +11,14 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::account::{Owner, lock_owner};
-use super::request::{Body, Empty, Reply, ServiceState};
+use super::request::{Empty, Reply, ServiceState};
 use crate::accounts::{
     Account, AccountTransaction, Session, find_session, find_unconfirmed_session, logins,
 };
+use crate::assurance::FactorKind;
 use crate::error::{ApiError, ErrorCode};
-use crate::factors::{self, Enrollment, FactorKind, FactorPrompt, PendingLogin, Proof};
-use crate::http::Browser;
+use crate::factors::{self, Enrollment, PendingLogin, Proof, load_prompt};
+use crate::http::{Body, Browser};
 use crate::pages::{Page, ReturnPath, redirect_to};
 use crate::service::Service;
 
@@ -67,19 +68,19 @@ async fn show_prompt(
     RawQuery(query): RawQuery,
 ) -> Result<Response, ApiError> {
     let (database, return_path) = (&service.database, ReturnPath::from_query(query.as_deref()));
-    let session = find_unconfirmed_session(&service, &browser).await?;
+    let session = find_unconfirmed_session(&service.accounts, &browser).await?;
     if let Some(pending) = PendingLogin::find(database, &browser, session.as_ref()).await?
         && let Some(account) = Account::find_by_id(database, &pending.account_id).await?
         && pending.is_of(&account)
     {
-        let prompt = FactorPrompt::load(database, &account).await?;
+        let prompt = load_prompt(database, &account).await?;
         return Ok(Page::SecondFactor { prompt, return_path }.into_response());
     }
     Ok(redirect_to(return_path.as_str()))
 }
 
 async fn show_factors(State(service): ServiceState, browser: Browser) -> Result<Page, ApiError> {
-    match find_session(&service, &browser).await? {
+    match find_session(&service.accounts, &browser).await? {
         Some(session) => factors::create_factors_page(&service, (&browser, &session), None).await,
         None => Ok(Page::create_login(ReturnPath::parse(FACTORS_PATH))),
     }
@@ -181,7 +182,7 @@ async fn begin_with_login<'a>(
     browser: &Browser,
     owner: &Owner,
 ) -> Result<(AccountTransaction<'a>, Account, Login), ApiError> {
-    let session = find_session(service, browser).await?;
+    let session = find_session(&service.accounts, browser).await?;
     let transaction = service.accounts.store.begin(browser).await?;
     logins::lock_browser(&transaction, browser).await?;
     if let Some(pending) = PendingLogin::find(&transaction, browser, session.as_ref()).await?
@@ -207,7 +208,8 @@ async fn begin_change<'a>(
     browser: &Browser,
     owner: &Owner,
 ) -> Result<(AccountTransaction<'a>, Session, Account), ApiError> {
-    let session = find_session(service, browser).await?.ok_or(ErrorCode::LoginRequired)?;
+    let session =
+        find_session(&service.accounts, browser).await?.ok_or(ErrorCode::LoginRequired)?;
     let transaction = service.accounts.store.begin(browser).await?;
     let account = lock_owner(&transaction, Some(session.clone()), owner).await?;
     Ok((transaction, session, account))

@@ -8,11 +8,11 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use splitpass_client::Action;
 
-use super::request::{Body, Empty, LinkText, Reply, ServiceState, parse_recipient};
+use super::request::{Empty, LinkText, Reply, ServiceState, parse_recipient};
 use crate::accounts::Account;
 use crate::accounts::links::{self, LinkPurpose};
 use crate::accounts::reset_cap::estimate_cap_delay_minutes;
-use crate::http::Browser;
+use crate::http::{Body, Browser};
 use crate::mail::{LinkRequest, MailKind, add_link_request};
 use crate::pages::ReturnPath;
 

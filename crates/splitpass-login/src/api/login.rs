@@ -12,23 +12,24 @@ use splitpass_client::{Action, Challenge};
 use splitpass_import::DeletionKey;
 use zeroize::Zeroizing;
 
-use super::request::{Body, Empty, LinkText, LoginProof, Reply, ServiceState, parse_address};
+use super::request::{Empty, LinkText, LoginProof, Reply, ServiceState, parse_address};
 use crate::accounts::links::{self, Evidence, Link, LinkPurpose};
 use crate::accounts::logins::{self, NewSession};
 use crate::accounts::lost_passwords::{find_lost_password, may_follow_loss, save_password_login};
 use crate::accounts::reset_cap::record_capped_reset;
 use crate::accounts::session_list::record_provider_reset;
-use crate::accounts::{
-    Account, AccountSummary, AccountTransaction, EventType, VerifiedLogin, look_up_login,
-};
+use crate::accounts::{Account, AccountSummary, AccountTransaction, VerifiedLogin, look_up_login};
 use crate::attempts::AdmittedBrowser;
+use crate::branding::Template;
 use crate::database::params;
 use crate::error::{ApiError, ErrorCode};
-use crate::factors::{FactorPrompt, PendingLogin};
-use crate::http::Browser;
+use crate::event_types::EventType;
+use crate::factors::PendingLogin;
+use crate::http::{Body, Browser};
 use crate::log::log_error;
-use crate::mail::{Template, add_notice};
+use crate::mail::add_notice;
 use crate::oidc::finish_authorization;
+use crate::pages::FactorPrompt;
 use crate::service::Service;
 use crate::time::get_time_ms;
 
@@ -100,7 +101,8 @@ pub(super) async fn look_up(
     browser: AdmittedBrowser,
     Body(request): Body<AddressRequest>,
 ) -> Reply<LookupReply> {
-    let (username, is_legacy) = look_up_login(&service, &parse_address(&request.email)?).await?;
+    let (username, is_legacy) =
+        look_up_login(&service.accounts, &parse_address(&request.email)?).await?;
     service.attempts.record_start(browser, &username);
     let challenge = service.accounts.cluster.create_challenge();
     Ok(Json(LookupReply { username, is_legacy, challenge }))
@@ -185,7 +187,9 @@ pub(super) async fn log_in(
     let (store, login) = (&service.accounts.store, request.proof.verify(&service).await?);
     let token = request.link.as_ref().map(LinkText::get_token);
     let plain_session = match token.is_none() && !may_follow_loss(&login.certified.statement) {
-        true => logins::try_plain_login(&service, &browser, &login).await?,
+        true => {
+            logins::try_plain_login(&service.accounts, &service.config, &browser, &login).await?
+        }
         false => None,
     };
     let new_session = match plain_session {
@@ -229,7 +233,7 @@ async fn log_in_with_changes(
 ) -> Result<Admission, ApiError> {
     logins::use_challenge(&service.database, login).await?;
     for _ in 0..MAX_ATTEMPT_COUNT {
-        let lost_epoch = find_lost_password(service, login).await?;
+        let lost_epoch = find_lost_password(&service.accounts, login).await?;
         let (mut transaction, mut account) =
             admit_account(service, browser, &login.username).await?;
         if lost_epoch.is_some_and(|epoch| epoch != account.session_epoch) {

@@ -13,7 +13,6 @@ use std::sync::Arc;
 use axum::Router;
 use axum::routing::{get, post};
 
-pub use self::request::Body;
 use crate::service::Service;
 
 pub fn create_router() -> Router<Arc<Service>> {

@@ -87,7 +87,7 @@ async fn show_logged_out(
     State(service): ServiceState,
     browser: Browser,
 ) -> Result<Response, ApiError> {
-    Ok(match can_end_session(&service, &browser).await? {
+    Ok(match can_end_session(&service.accounts, &browser).await? {
         true => redirect_to("/account"),
         false => Page::LoggedOut.into_response(),
     })
@@ -98,7 +98,7 @@ async fn find_account(
     service: &Service,
     browser: &Browser,
 ) -> Result<Option<(Account, serde_json::Value)>, ApiError> {
-    let Some(session) = find_session(service, browser).await? else { return Ok(None) };
+    let Some(session) = find_session(&service.accounts, browser).await? else { return Ok(None) };
     let account = Account::find_by_id(&service.database, &session.account_id).await?;
     Ok(account.filter(|account| session.is_of(account)).map(|account| {
         let summary = session.summarize(&service.accounts.store, &account.username, account.codes);

@@ -3,21 +3,20 @@
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::{FromRequest, Request, State};
-use bytes::Bytes;
-use serde::de::DeserializeOwned;
+use axum::extract::{FromRequestParts, State};
+use axum::response::Response;
+use http::request::Parts;
 use serde::{Deserialize, Serialize};
 use splitpass_client::{Digest, Token};
 
 use crate::accounts::{VerifiedLogin, find_address_problem, normalize_address};
+use crate::attempts::AdmittedBrowser;
 use crate::error::{ApiError, ErrorCode};
+use crate::http::Browser;
 use crate::service::Service;
 
 pub(super) type ServiceState = State<Arc<Service>>;
 pub(super) type Reply<T = Empty> = Result<Json<T>, ApiError>;
-
-/// A request's JSON.
-pub struct Body<T>(pub T);
 
 #[derive(Serialize)]
 pub(super) struct Empty {}
@@ -34,16 +33,6 @@ pub(super) struct LoginProof {
 #[derive(Deserialize)]
 pub(super) struct LinkText(String);
 
-impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
-    type Rejection = ErrorCode;
-
-    async fn from_request(request: Request, state: &S) -> Result<Self, ErrorCode> {
-        let bytes = Bytes::from_request(request, state).await.ok();
-        let value = bytes.and_then(|bytes| serde_json::from_slice(&bytes).ok());
-        value.map(Self).ok_or(ErrorCode::InvalidRequest)
-    }
-}
-
 impl LoginProof {
     pub async fn verify(self, service: &Service) -> Result<VerifiedLogin, ApiError> {
         service.accounts.cluster.verify_login(self.username, self.token, self.proof).await
@@ -53,6 +42,18 @@ impl LoginProof {
 impl LinkText {
     pub fn get_token(&self) -> &str {
         self.0.split_once('/').map_or(&self.0, |(token, _)| token)
+    }
+}
+
+impl FromRequestParts<Arc<Service>> for AdmittedBrowser {
+    type Rejection = Response;
+
+    async fn from_request_parts(
+        parts: &mut Parts,
+        service: &Arc<Service>,
+    ) -> Result<Self, Response> {
+        let Ok(browser) = Browser::from_request_parts(parts, service).await;
+        service.attempts.admit_start(&browser, &parts.headers).await.map_or(Ok(Self(browser)), Err)
     }
 }
 

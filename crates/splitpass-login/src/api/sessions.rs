@@ -6,13 +6,13 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::account::{Owner, begin_with_session};
-use super::request::{Body, Empty, Reply, ServiceState};
+use super::request::{Empty, Reply, ServiceState};
 use crate::accounts::session_list::{
     end_listed_session, find_provider_reset_time, list_browser_sessions,
 };
 use crate::accounts::{Account, Session, find_session};
 use crate::error::ApiError;
-use crate::http::Browser;
+use crate::http::{Body, Browser};
 use crate::oidc::list_offline_grants;
 use crate::pages::{Page, ReturnPath};
 use crate::service::Service;
@@ -33,7 +33,9 @@ pub(super) async fn show_sessions(
     browser: Browser,
 ) -> Result<Page, ApiError> {
     let login_page = Page::create_login(ReturnPath::parse(PAGE_PATH));
-    let Some(current) = find_session(&service, &browser).await? else { return Ok(login_page) };
+    let Some(current) = find_session(&service.accounts, &browser).await? else {
+        return Ok(login_page);
+    };
     let (database, limit) = (&service.database, MAX_LISTED_COUNT as i64 + 1);
     let account = Account::find_by_id(database, &current.account_id).await?;
     let Some(account) = account.filter(|it| current.is_of(it)) else { return Ok(login_page) };

@@ -1,64 +1,39 @@
-//! The background job that finds the outcome of each login that this instance has not seen finish.
+//! Finds the outcome of each login that this instance has not seen finish.
 //!
 //! Another instance may have finished it. That has left a session or an event, so a read suffices.
 
 use std::collections::HashMap;
 use std::net::IpAddr;
-use std::sync::Arc;
-use std::time::Duration;
 
 use tokio::sync::mpsc;
 
+use super::Attempts;
 use super::pending::Key;
-use crate::accounts::{EventOrigin, EventType};
-use crate::config::DatabaseLocation;
+use crate::accounts::{AccountStore, EventOrigin};
+use crate::config::{Config, DatabaseLocation};
 use crate::database::{Database, DatabaseError, Row, params};
-use crate::jobs::repeat_job;
-use crate::service::Service;
+use crate::event_types::EventType;
 use crate::time::get_time_ms;
 
 const KEYS_PER_QUERY: usize = 500;
-/// Anyone can cause these events, so those beyond the queue are only logged and counted.
-const MAX_QUEUED_EVENT_COUNT: usize = 500;
-const EVENT_INTERVAL: Duration = Duration::from_millis(10);
 /// What the guide requires of the instances' clocks.
 const MAX_CLOCK_SKEW_MS: i64 = 1000;
 
 /// The id of the account, if the address has one.
-type Event = (Option<String>, EventOrigin);
-
-/// Events have a queue, because slow commits must not delay the tokens of finished logins.
-pub async fn run_job(service: Arc<Service>) {
-    let (sender, receiver) = mpsc::channel(MAX_QUEUED_EVENT_COUNT);
-    let expire = || expire_attempts(&service, &sender);
-    let interval = Duration::from_secs(1);
-    tokio::join!(
-        repeat_job(&service, "attempts", interval, expire),
-        store_events(&service, receiver)
-    );
-}
-
-async fn store_events(service: &Service, mut receiver: mpsc::Receiver<Event>) {
-    let store = &service.accounts.store;
-    while let Some(Some((id, origin))) = service.shutdown.run_until_cancelled(receiver.recv()).await
-    {
-        // An unknown address takes the same work, as with every other event.
-        let commit = store.record_event(id.as_deref(), EventType::UnfinishedLogin, origin);
-        tokio::join!(commit, tokio::time::sleep(EVENT_INTERVAL));
-    }
-    receiver.close();
-    while let Some((id, origin)) = receiver.recv().await {
-        store.report_event(id.as_deref(), EventType::UnfinishedLogin, &origin);
-    }
-}
+pub type Event = (Option<String>, EventOrigin);
 
 /// Returns `false`, because it handles all due starts.
-async fn expire_attempts(service: &Service, events: &mpsc::Sender<Event>) -> anyhow::Result<bool> {
-    let (attempts, store, time) = (&service.attempts, &service.accounts.store, get_time_ms());
+pub async fn expire_attempts(
+    attempts: &Attempts,
+    config: &Config,
+    store: &AccountStore,
+    events: &mpsc::Sender<Event>,
+) -> anyhow::Result<bool> {
+    let time = get_time_ms();
     let expired_time = time - attempts.timeout_ms;
 
     for keys in attempts.pending.list_due_keys(time, expired_time).chunks(KEYS_PER_QUERY) {
-        let account_ids = apply_logins(service, keys).await?;
+        let account_ids = apply_logins(attempts, config, &store.database, keys).await?;
         for (key, _) in keys {
             let (source, username) = key;
             let account_id = account_ids.get(username);
@@ -77,23 +52,25 @@ async fn expire_attempts(service: &Service, events: &mpsc::Sender<Event>) -> any
 
 /// Finishes the starts of `keys` that have a stored login, and returns the id of each username.
 async fn apply_logins(
-    service: &Service,
+    attempts: &Attempts,
+    config: &Config,
+    database: &Database,
     keys: &[(Key, i64)],
 ) -> Result<HashMap<String, String>, DatabaseError> {
-    let is_alone = matches!(service.config.database, DatabaseLocation::Sqlite(_));
+    let is_alone = matches!(config.database, DatabaseLocation::Sqlite(_));
     let skew_ms = if is_alone { 0 } else { MAX_CLOCK_SKEW_MS };
     let usernames: Vec<_> = keys.iter().map(|((_, username), _)| username.clone()).collect();
     let oldest_time = keys.iter().map(|(_, time)| *time).min().unwrap_or_default();
     let sql = "SELECT id, username FROM accounts WHERE username = ANY($1) AND email IS NOT NULL";
     let mut usernames_by_id = HashMap::<String, String>::new();
-    for row in service.database.query(sql, params![usernames]).await? {
+    for row in database.query(sql, params![usernames]).await? {
         usernames_by_id.insert(row.get(0)?, row.get(1)?);
     }
     let ids = usernames_by_id.keys().cloned().collect();
-    for row in list_logins(&service.database, ids, oldest_time - skew_ms).await? {
+    for row in list_logins(database, ids, oldest_time - skew_ms).await? {
         let source = row.get::<Option<String>>(1)?.and_then(|text| text.parse::<IpAddr>().ok());
         if let Some(key) = source.zip(usernames_by_id.get(&row.get::<String>(0)?).cloned()) {
-            service.attempts.apply_stored_login(&key, row.get(2)?, skew_ms);
+            attempts.apply_stored_login(&key, row.get(2)?, skew_ms);
         }
     }
     Ok(usernames_by_id.into_iter().map(|(id, username)| (username, id)).collect())

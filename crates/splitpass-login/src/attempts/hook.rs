@@ -10,7 +10,7 @@ use serde_json::json;
 use tokio::sync::Semaphore;
 use url::Url;
 
-use super::config::{HookConfig, is_secure};
+use crate::config::{HookConfig, is_secure};
 use crate::http::{Browser, HttpClient};
 
 const TIMEOUT: Duration = Duration::from_secs(2);

@@ -5,7 +5,6 @@
 //! Nothing here refuses a request because of its account, so it can neither reveal nor lock one.
 
 mod buckets;
-mod config;
 mod expiry;
 mod hook;
 mod pending;
@@ -14,21 +13,17 @@ mod sources;
 mod tests;
 
 use std::net::IpAddr;
-use std::sync::Arc;
 use std::time::Instant;
 
 use axum::Json;
-use axum::extract::FromRequestParts;
 use axum::response::{IntoResponse as _, Response};
 use http::HeaderMap;
 use http::header::RETRY_AFTER;
-use http::request::Parts;
 use serde_json::json;
 use strum::VariantArray as _;
 
 use self::buckets::Buckets;
-pub use self::config::AttemptConfig;
-pub use self::expiry::run_job;
+pub use self::expiry::{Event, expire_attempts};
 use self::hook::{Decision, Hook};
 use self::pending::{Key, PendingStarts, Start};
 use self::sources::Sources;
@@ -38,7 +33,6 @@ use crate::error::ErrorCode;
 use crate::http::Browser;
 use crate::log::log_error;
 use crate::metrics::{LabeledCounter, Metrics};
-use crate::service::Service;
 use crate::time::get_time_ms;
 
 /// An account with more unfinished logins in [`buckets::REFILL_DURATION`] is reported.
@@ -117,7 +111,7 @@ impl Attempts {
     }
 
     /// Returns the response to a refused start.
-    async fn admit_start(&self, browser: &Browser, headers: &HeaderMap) -> Option<Response> {
+    pub async fn admit_start(&self, browser: &Browser, headers: &HeaderMap) -> Option<Response> {
         let is_allowed = match self.ask_hook(browser, headers).await {
             Ok(Decision::Continue) => false,
             Ok(Decision::Allow) => true,
@@ -195,17 +189,5 @@ impl Attempts {
 
     fn count(&self, outcome: Outcome) {
         self.counter.increment(outcome.into());
-    }
-}
-
-impl FromRequestParts<Arc<Service>> for AdmittedBrowser {
-    type Rejection = Response;
-
-    async fn from_request_parts(
-        parts: &mut Parts,
-        service: &Arc<Service>,
-    ) -> Result<Self, Response> {
-        let Ok(browser) = Browser::from_request_parts(parts, service).await;
-        service.attempts.admit_start(&browser, &parts.headers).await.map_or(Ok(Self(browser)), Err)
     }
 }

@@ -6,12 +6,11 @@ use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
 use splitpass_prerequisites::requires_program;
 
-use super::AttemptConfig;
 use super::buckets::{Buckets, REFILL_DURATION};
 use super::expiry::list_logins;
 use super::pending::{FIRST_CHECK_DELAY_MS, MAX_START_COUNT, PendingStarts, Start};
 use super::sources::Sources;
-use crate::config::RateLimitConfig;
+use crate::config::{AttemptConfig, RateLimitConfig};
 use crate::database::params;
 use crate::database::tests::{TestServer, create_database};
 

@@ -3,8 +3,8 @@
 mod catalog;
 mod directory;
 mod files;
-mod languages;
 mod layouts;
+mod templates;
 #[cfg(test)]
 mod tests;
 
@@ -21,23 +21,12 @@ use self::catalog::Catalog;
 pub use self::catalog::{CATALOG_SEED, parse_catalog};
 use self::directory::{Directory, is_image};
 use self::files::{Files, PATH_PREFIX};
-pub use self::languages::Languages;
-use self::languages::get_primary_subtag;
 use self::layouts::Layouts;
+pub use self::templates::Template;
 use crate::config::Config;
 use crate::http::escape_html;
-use crate::mail::Template;
+use crate::languages::{BUILT_IN_CATALOGS, CATALOG_NAMES, ENGLISH, get_primary_subtag};
 
-const ENGLISH: &str = "en";
-const CATALOG_NAMES: [&str; 2] = ["page.ftl", "mail.ftl"];
-/// In the order of [`CATALOG_NAMES`]. English comes first.
-const BUILT_IN_CATALOGS: [(&str, [&str; 2]); 2] = [
-    (
-        ENGLISH,
-        [include_str!("../../locales/en/page.ftl"), include_str!("../../locales/en/mail.ftl")],
-    ),
-    ("de", [include_str!("../../locales/de/page.ftl"), include_str!("../../locales/de/mail.ftl")]),
-];
 const SCRIPT_PREFIX: &str = "texts-";
 const RIGHT_TO_LEFT_LANGUAGES: [&str; 8] = ["ar", "ckb", "dv", "fa", "he", "ps", "ur", "yi"];
 

@@ -2,6 +2,7 @@ use http::header::ACCEPT_LANGUAGE;
 use serde_json::json;
 
 use super::*;
+use crate::languages::Languages;
 
 fn read_branding(languages: &[&str], files: &[(&str, &[u8])]) -> anyhow::Result<Branding> {
     let directory = tempfile::tempdir()?;

@@ -2,14 +2,19 @@
 
 pub mod serve;
 
+use std::fs::File;
+use std::io::Write as _;
+use std::path::Path;
 use std::process::ExitCode;
 
 use crate::accounts::AccountStore;
-use crate::administration::{Actor, Context, Files, Operation};
+use crate::administration::{Actor, Context, Operation};
 use crate::config::Config;
 use crate::database::Database;
 use crate::metrics::Metrics;
-use crate::secrets::Secrets;
+use crate::provider::Files;
+use crate::provider::rules::keys::generate_signing_keys;
+use crate::secrets::{Secrets, create_secret};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -36,4 +41,16 @@ pub async fn run_command(
     let output = operation.run(&Context::new(&files, &store, None), &Actor::for_command()).await?;
     println!("{}", if is_json { output.json.to_string() } else { output.text });
     Ok(if output.has_rejections { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+}
+
+/// Fails if `path` exists.
+pub fn create_secrets_file(path: &Path) -> anyhow::Result<()> {
+    let secrets = Secrets {
+        lookup_key: create_secret(),
+        cookie_keys: vec![create_secret()],
+        signing_keys: generate_signing_keys()?,
+    };
+    let mut file = File::create_new(path)?;
+    file.write_all(&serde_json::to_vec_pretty(&secrets)?)?;
+    Ok(file.sync_all()?)
 }

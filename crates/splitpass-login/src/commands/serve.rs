@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::administration::{self, Files};
 use crate::config::Config;
-use crate::http::{Server, load_tls_acceptor};
-use crate::jobs::repeat_job;
+use crate::jobs::{repeat_job, run_account_jobs, run_attempt_job};
 use crate::log::log_error;
+use crate::provider::{Files, Settings};
 use crate::secrets::Secrets;
+use crate::server::{Server, load_tls_acceptor};
 use crate::service::Service;
-use crate::{accounts, attempts, oidc, webhooks};
+use crate::{administration, oidc, webhooks};
 
 /// Serves until SIGTERM or SIGINT, and reloads on SIGHUP.
 pub async fn serve(config: Config, config_path: &Path) -> anyhow::Result<()> {
@@ -22,15 +22,15 @@ pub async fn serve(config: Config, config_path: &Path) -> anyhow::Result<()> {
     let mut hangup = signal(SignalKind::hangup())?;
     let service = Service::open(config).await?;
     oidc::store_signing_keys(&service, None).await?;
-    service.clients.refresh(&service, None).await?;
+    service.refresh_clients(None).await?;
     webhooks::create_cursors(&service).await?;
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let server = Server::start(&service).await?;
     let mut tasks = Vec::from_iter(administration::start_server(&server).await?);
     tasks.extend([
-        tokio::spawn(accounts::run_jobs(Arc::clone(&service))),
-        tokio::spawn(attempts::run_job(Arc::clone(&service))),
+        tokio::spawn(run_account_jobs(Arc::clone(&service))),
+        tokio::spawn(run_attempt_job(Arc::clone(&service))),
         tokio::spawn(oidc::run_jobs(Arc::clone(&service))),
         tokio::spawn(webhooks::run_jobs(Arc::clone(&service))),
         tokio::spawn(poll_clients(Arc::clone(&service))),
@@ -60,7 +60,7 @@ pub async fn serve(config: Config, config_path: &Path) -> anyhow::Result<()> {
 }
 
 async fn poll_clients(service: Arc<Service>) {
-    let refresh = || async { service.clients.refresh(&service, None).await.map(|()| false) };
+    let refresh = || async { service.refresh_clients(None).await.map(|()| false) };
     repeat_job(&service, "clients", Duration::from_secs(1), refresh).await;
 }
 
@@ -74,12 +74,12 @@ async fn reload(server: &Server, config_path: &Path) -> anyhow::Result<()> {
             && config.tls.is_some() == service.config.tls.is_some(),
         "a new origin, or adding or removing tls, needs a restart"
     );
-    let settings = oidc::Settings::new(&config, &secrets)?;
+    let settings = Settings::new(&config, &secrets)?;
     let tls = config.tls.as_ref().map(load_tls_acceptor).transpose()?;
     oidc::store_signing_keys(service, Some(&settings)).await?;
 
     let cookie_keys = secrets.cookie_keys.clone();
-    service.clients.refresh(service, Some(Files { config: config.clone(), secrets })).await?;
+    service.refresh_clients(Some(Files { config: config.clone(), secrets })).await?;
     service.replace_cookie_keys(&cookie_keys);
     server.tls.store(tls.map(Arc::new));
     let mut administration = config.administration.clone();

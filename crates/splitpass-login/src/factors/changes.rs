@@ -9,21 +9,22 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use webauthn_rs_core::proto::{RegisterPublicKeyCredential, RegistrationState};
 
-use super::assurance::{FactorKind, Level};
 use super::backup_codes::{BackupCodes, normalize_code};
 use super::ceremonies::Ceremonies;
 use super::passkeys::RelyingParty;
 use super::store::{
-    Factor, MAX_FACTOR_COUNT, MAX_NAME_LENGTH, Secret, delete_factor, delete_factors, list_factors,
-    load_factors,
+    Factor, MAX_FACTOR_COUNT, MAX_NAME_LENGTH, Secret, delete_factor, list_factors, load_factors,
 };
 use super::totp::Totp;
 use crate::accounts::links::{self, Evidence};
-use crate::accounts::{Account, AccountTransaction, EventType, Session, logins};
+use crate::accounts::{Account, AccountTransaction, Session, delete_factors, logins};
+use crate::assurance::{FactorKind, Level};
+use crate::branding::Template;
 use crate::database::{Database, DatabaseError};
 use crate::error::{ApiError, ErrorCode};
+use crate::event_types::EventType;
 use crate::http::Browser;
-use crate::mail::{Template, add_notice};
+use crate::mail::add_notice;
 use crate::pages::{Page, ReturnPath};
 use crate::service::Service;
 use crate::time::get_time_ms;

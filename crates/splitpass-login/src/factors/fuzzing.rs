@@ -11,8 +11,7 @@ use super::backup_codes::{BackupCodes, normalize_code};
 use super::import::convert_factors;
 use super::passkeys::RelyingParty;
 use super::totp::Totp;
-use crate::config::Config;
-use crate::fuzzing::CONFIG_SEED;
+use crate::config::{CONFIG_SEED, Config};
 use crate::secrets::{decode_base64url, encode_base64url};
 
 /// The generator of P-256.

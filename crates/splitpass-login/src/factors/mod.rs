@@ -4,11 +4,9 @@
 //! Its password gives only a [`PendingLogin`], whichever flow has set or used it. Its first factor
 //! ends every other session. Each function that changes factors needs the account's lock.
 
-mod assurance;
 mod backup_codes;
 mod ceremonies;
 mod changes;
-mod config;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod import;
@@ -20,13 +18,11 @@ mod store;
 mod tests;
 mod totp;
 
-pub use self::assurance::{Assurance, FactorKind, Level};
 pub use self::changes::{
     Enrollment, add_factor, create_factors_page, remove_factor, remove_factors,
     replace_backup_codes, start_enrollment,
 };
-pub use self::config::FactorConfig;
 pub use self::import::{convert_factors, insert_imported_factors};
-pub use self::pending_logins::{FactorPrompt, PendingLogin};
+pub use self::pending_logins::{PendingLogin, load_prompt};
 pub use self::proofs::{Proof, create_passkey_challenge, verify_proof};
-pub use self::store::{Factor, delete_factors, list_factors};
+pub use self::store::{Factor, list_factors};

@@ -6,14 +6,18 @@
 use serde::{Deserialize, Serialize};
 use splitpass_client::Token;
 
-use super::assurance::FactorKind;
 use super::store::list_factors;
 use crate::accounts::logins::{self, NewSession};
-use crate::accounts::{Account, AccountTransaction, EventType, Session, VerifiedLogin};
+use crate::accounts::{
+    Account, AccountTransaction, Session, VerifiedLogin, create_session_id, get_pending_login_store,
+};
+use crate::assurance::FactorKind;
 use crate::config::Config;
-use crate::database::{Database, DatabaseError, Store};
+use crate::database::{Database, DatabaseError};
 use crate::error::{ApiError, ErrorCode};
+use crate::event_types::EventType;
 use crate::http::Browser;
+use crate::pages::FactorPrompt;
 use crate::time::get_time_ms;
 
 const LIFETIME_MS: i64 = 600_000;
@@ -26,13 +30,6 @@ pub struct PendingLogin {
     challenge_time: i64,
     login_time: i64,
     token: Token,
-}
-
-/// The type of the same name in `apps/login/src/protocol-factors.ts`.
-#[derive(Clone, Serialize)]
-pub struct FactorPrompt {
-    username: String,
-    kinds: Vec<FactorKind>,
 }
 
 impl PendingLogin {
@@ -51,9 +48,11 @@ impl PendingLogin {
             login_time: get_time_ms(),
             token: Token::encode(&login.certified),
         };
-        get_store(transaction).set(&browser_id, &pending, LIFETIME_MS, Some(&account.id)).await?;
+        get_pending_login_store(transaction)
+            .set(&browser_id, &pending, LIFETIME_MS, Some(&account.id))
+            .await?;
         transaction.add_event(Some(&account.id), EventType::FactorRequested);
-        Ok(FactorPrompt::load(transaction, account).await?)
+        Ok(load_prompt(transaction, account).await?)
     }
 
     /// Returns the browser's pending login, unless its `session` is from that login or a later one.
@@ -63,12 +62,8 @@ impl PendingLogin {
         session: Option<&Session>,
     ) -> Result<Option<Self>, DatabaseError> {
         let Some(browser_id) = browser.get_id() else { return Ok(None) };
-        let pending: Option<Self> = get_store(database).get(&browser_id).await?;
+        let pending: Option<Self> = get_pending_login_store(database).get(&browser_id).await?;
         Ok(pending.filter(|pending| session.is_none_or(|it| it.login_time < pending.login_time)))
-    }
-
-    pub async fn delete(database: &Database, browser_id: &str) -> Result<(), DatabaseError> {
-        get_store(database).delete(browser_id).await.map(drop)
     }
 
     /// Returns whether the login belongs to `account`, whose sessions have not ended since.
@@ -86,7 +81,7 @@ impl PendingLogin {
         factor: FactorKind,
     ) -> Result<Option<NewSession>, ApiError> {
         let login = VerifiedLogin {
-            id: logins::create_session_id(),
+            id: create_session_id(),
             username: account.username.clone(),
             certified: self.token.decode().map_err(anyhow::Error::from)?,
             challenge_time: self.challenge_time,
@@ -97,25 +92,15 @@ impl PendingLogin {
     }
 }
 
-impl FactorPrompt {
-    pub async fn load(database: &Database, account: &Account) -> Result<Self, DatabaseError> {
-        let mut kinds = Vec::new();
-        for factor in list_factors(database, &account.id).await? {
-            if factor.code_count != Some(0) && !kinds.contains(&factor.kind) {
-                kinds.push(factor.kind);
-            }
-        }
-        Ok(Self { username: account.username.clone(), kinds })
-    }
-}
-
-pub(super) async fn delete_account_logins(
+pub async fn load_prompt(
     database: &Database,
-    account_id: &str,
-) -> Result<(), DatabaseError> {
-    get_store(database).delete_by_tags(&[account_id]).await
-}
-
-fn get_store(database: &Database) -> Store<'_> {
-    Store::new(database, "pending-login")
+    account: &Account,
+) -> Result<FactorPrompt, DatabaseError> {
+    let mut kinds = Vec::new();
+    for factor in list_factors(database, &account.id).await? {
+        if factor.code_count != Some(0) && !kinds.contains(&factor.kind) {
+            kinds.push(factor.kind);
+        }
+    }
+    Ok(FactorPrompt { username: account.username.clone(), kinds })
 }

@@ -4,17 +4,18 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use webauthn_rs_core::proto::PublicKeyCredential;
 
-use super::assurance::FactorKind;
 use super::backup_codes::normalize_code;
 use super::ceremonies::Ceremonies;
 use super::passkeys::RelyingParty;
 use super::store::{Factor, Secret, load_factors};
 use super::totp::MAX_DIGIT_COUNT;
-use crate::accounts::{Account, AccountTransaction, EventType};
-use crate::database::{Database, DatabaseError, Store};
+use crate::accounts::{Account, AccountTransaction, get_wrong_code_store};
+use crate::assurance::FactorKind;
+use crate::branding::Template;
 use crate::error::{ApiError, ErrorCode};
+use crate::event_types::EventType;
 use crate::http::Browser;
-use crate::mail::{Template, add_notice};
+use crate::mail::add_notice;
 use crate::service::Service;
 use crate::time::get_time_ms;
 
@@ -117,7 +118,7 @@ async fn use_limited_code(
         true => Limit { name: "totp", burst_count, interval_ms: DAY_MS / burst_count },
         false => BACKUP_CODE_LIMIT,
     };
-    let (store, id, now) = (get_store(transaction), account.id.as_str(), get_time_ms());
+    let (store, id, now) = (get_wrong_code_store(transaction), account.id.as_str(), get_time_ms());
     let key = format!("{} {id}", limit.name);
     let refill_time = store.get(&key).await?.unwrap_or(0);
     let refill_time = limit.charge(refill_time, now).ok_or(ErrorCode::CodesLimited)?;
@@ -146,15 +147,4 @@ pub(super) fn use_code(mut factors: Vec<Factor>, code: &str, now: i64) -> Vec<Fa
         Secret::Passkey(_) => false,
     });
     if is_replayed { Vec::new() } else { factors }
-}
-
-pub(super) async fn forget_wrong_codes(
-    database: &Database,
-    account_id: &str,
-) -> Result<(), DatabaseError> {
-    get_store(database).delete_by_tags(&[account_id]).await
-}
-
-fn get_store(database: &Database) -> Store<'_> {
-    Store::new(database, "wrong-codes")
 }

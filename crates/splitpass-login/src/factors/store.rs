@@ -3,12 +3,11 @@
 use anyhow::Context as _;
 use serde::{Deserialize, Serialize};
 
-use super::assurance::FactorKind;
 use super::backup_codes::BackupCodes;
 use super::passkeys::Passkey;
 use super::totp::Totp;
-use super::{pending_logins, proofs};
 use crate::accounts::{AccountStore, AccountTransaction};
+use crate::assurance::FactorKind;
 use crate::database::{BatchQuery, Database, DatabaseError, Row, Value, params};
 use crate::secrets::encode_base64url;
 use crate::time::get_time_ms;
@@ -161,13 +160,6 @@ pub(super) async fn delete_factor(
 ) -> Result<(), DatabaseError> {
     let sql = "DELETE FROM factors WHERE account_id = $1 AND id = $2";
     database.execute(sql, params![account_id, id]).await.map(drop)
-}
-
-/// Deletes all that this module stores about an account, and returns the number of its factors.
-pub async fn delete_factors(database: &Database, account_id: &str) -> Result<u64, DatabaseError> {
-    pending_logins::delete_account_logins(database, account_id).await?;
-    proofs::forget_wrong_codes(database, account_id).await?;
-    database.execute("DELETE FROM factors WHERE account_id = $1", params![account_id]).await
 }
 
 async fn query_rows(database: &Database, account_id: &str) -> Result<Vec<Row>, DatabaseError> {

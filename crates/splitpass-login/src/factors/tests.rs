@@ -8,6 +8,7 @@ use super::proofs::{Limit, use_code};
 use super::store::Secret;
 use super::totp::Totp;
 use super::*;
+use crate::config::FactorConfig;
 
 /// The key of RFC 6238, appendix B, whose code with SHA-1 at [`RFC_TIME_MS`] is [`RFC_CODE`].
 const RFC_KEY: &str = "12345678901234567890";

@@ -8,13 +8,9 @@ use axum::extract::FromRequestParts;
 use http::header::COOKIE;
 use http::request::Parts;
 use http::{HeaderMap, HeaderValue};
-use percent_encoding::percent_decode;
 
 use crate::config::Config;
-use crate::oidc::rules::AUTHORIZATION_PATH;
-use crate::pages::find_parameter;
 use crate::secrets::hash_secret;
-use crate::service::Service;
 
 /// The sender of a request. The server adds it to each request's extensions.
 #[derive(Clone)]
@@ -42,37 +38,6 @@ pub enum Cookie {
 }
 
 impl Browser {
-    pub fn new(service: &Service, source: IpAddr, headers: &HeaderMap) -> Self {
-        let read_value = |cookie: Cookie| find_cookie(headers, cookie.get_name(&service.config));
-        let client_id = (headers.get("login-client"))
-            .map(|value| percent_decode(value.as_bytes()).decode_utf8_lossy().into_owned());
-        let languages = &service.config.languages;
-        let language = (languages.find(read_value(Cookie::Language).as_deref()))
-            .or_else(|| languages.find_accepted(headers));
-        Self {
-            source,
-            language: language.unwrap_or(languages.get_default()).to_owned(),
-            browser_secret: read_value(Cookie::Browser),
-            session_cookie: read_value(Cookie::Session),
-            client_id: client_id.filter(|id| service.oidc.has_client(id)),
-        }
-    }
-
-    /// Applies the `ui_locales` of a navigation, and returns a value of `Set-Cookie` if that changes
-    /// the choice. An authorization request without one ends the choice of an earlier one.
-    pub fn select_language(&mut self, config: &Config, head: &Parts) -> Option<HeaderValue> {
-        let (languages, list) = (&config.languages, find_parameter(head.uri.query(), "ui_locales"));
-        if let Some(tag) = languages.find(list.iter().flat_map(|it| it.split_ascii_whitespace())) {
-            tag.clone_into(&mut self.language);
-            return Some(Cookie::Language.format(config, tag, None));
-        }
-        (head.uri.path() == AUTHORIZATION_PATH).then_some(())?;
-        find_cookie(&head.headers, Cookie::Language.get_name(config))?;
-        let tag = languages.find_accepted(&head.headers).unwrap_or(languages.get_default());
-        tag.clone_into(&mut self.language);
-        Some(Cookie::Language.format(config, "", Some(Duration::ZERO)))
-    }
-
     /// Returns what the database stores for this browser.
     pub fn get_id(&self) -> Option<String> {
         self.browser_secret.as_deref().map(hash_secret)
@@ -93,7 +58,7 @@ impl Cookie {
         format_cookie(config, self.get_name(config), value, "/", lifetime)
     }
 
-    fn get_name(self, config: &Config) -> &'static str {
+    pub fn get_name(self, config: &Config) -> &'static str {
         match (self, config.is_https()) {
             (Self::Browser, true) => "__Host-login-browser",
             (Self::Browser, false) => "login-browser",

@@ -1,23 +1,15 @@
-//! The HTTP server, and the client for requests to applications.
+//! What handlers need of HTTP, and the client for requests to applications.
 
-mod assets;
+mod body;
 mod browser;
 mod client;
-mod connections;
-mod device_cookies;
-mod documents;
-mod listener;
-mod overload;
-mod preface;
-mod relay;
-mod requests;
-mod server;
+mod content;
 
-pub use self::assets::{IMMUTABLE, accepts_encoding, compress_with_gzip};
+pub use self::body::Body;
 pub use self::browser::{Browser, Cookie, find_cookie, format_cookie};
 pub use self::client::HttpClient;
-pub use self::connections::{CLOSE_TIMEOUT, load_tls_acceptor};
-pub use self::documents::escape_html;
-pub use self::listener::open_listener;
-pub use self::requests::FailureCode;
-pub use self::server::Server;
+pub use self::content::{IMMUTABLE, accepts_encoding, compress_with_gzip, escape_html};
+
+/// The error code of a response, for the log. It is never text that a client chose.
+#[derive(Clone, Copy)]
+pub struct FailureCode(pub &'static str);

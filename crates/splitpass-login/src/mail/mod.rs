@@ -1,13 +1,13 @@
 //! E-mail. A message is stored before its request is confirmed, and any instance sends it.
 
-mod delivery;
+mod mailer;
 mod outbox;
 mod smtp;
 mod smtp_url;
-mod templates;
 
-pub use self::delivery::{Mailer, deliver_messages};
+pub use self::mailer::Mailer;
 pub use self::outbox::{
-    LinkRequest, MailKind, add_address_message, add_link_request, add_notice, find_language,
+    Content, Lease, LinkRequest, MailKind, Message, add_address_message, add_link_request,
+    add_notice, find_language, lease_messages,
 };
-pub use self::templates::Template;
+pub use self::smtp::Failure;

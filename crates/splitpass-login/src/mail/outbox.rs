@@ -2,11 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::templates::Template;
-use crate::accounts::{AccountTransaction, create_uuid};
+use crate::accounts::AccountTransaction;
+use crate::branding::Template;
 use crate::database::{Database, DatabaseError, params};
 use crate::error::{ApiError, ErrorCode};
 use crate::pages::ReturnPath;
+use crate::secrets::create_uuid;
 use crate::time::get_time_ms;
 
 /// Beyond this, requests for links are refused.
@@ -38,7 +39,7 @@ pub struct LinkRequest {
 
 #[derive(Deserialize, Serialize)]
 #[serde(rename_all = "camelCase")]
-pub(super) struct Message {
+pub struct Message {
     pub to: String,
     pub template: Template,
     /// Present if the message has a link: the page that gives a new one after its expiry.
@@ -48,14 +49,14 @@ pub(super) struct Message {
 
 #[derive(Deserialize, Serialize)]
 #[serde(untagged)]
-pub(super) enum Content {
+pub enum Content {
     Request(LinkRequest),
     /// `None` is what remains of a request that needs no message.
     Composed(Option<Message>),
 }
 
 /// A row that no other instance gets for [`LEASE_MS`].
-pub(super) struct Lease {
+pub struct Lease {
     pub id: String,
     /// The JSON of its [`Content`].
     pub content: String,
@@ -105,7 +106,7 @@ pub async fn add_address_message(
 }
 
 /// Returns up to `count` due messages.
-pub(super) async fn lease_messages(
+pub async fn lease_messages(
     database: &Database,
     count: usize,
 ) -> Result<Vec<Lease>, DatabaseError> {

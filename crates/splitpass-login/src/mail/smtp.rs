@@ -25,19 +25,19 @@ const MAX_IDLE_DURATION: Duration = Duration::from_secs(5);
 static BAD_RECIPIENT_PATTERN: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"^5\.(1\.(1|2|3|6|10)|2\.1)\b").expect("the pattern is valid"));
 
-pub(super) struct SmtpClient {
+pub struct SmtpClient {
     options: SmtpOptions,
     idle_connections: Mutex<Vec<(AsyncSmtpConnection, Instant)>>,
 }
 
-pub(super) struct Failure {
+pub struct Failure {
     /// It quotes no reply, which can quote the address.
     pub error: anyhow::Error,
     pub is_permanent: bool,
 }
 
 impl SmtpClient {
-    pub fn new(options: SmtpOptions) -> Self {
+    pub(super) fn new(options: SmtpOptions) -> Self {
         Self { options, idle_connections: Mutex::default() }
     }
 
@@ -51,7 +51,7 @@ impl SmtpClient {
     }
 
     /// Makes one attempt.
-    pub async fn send(&self, message: &lettre::Message) -> Result<(), Failure> {
+    pub(super) async fn send(&self, message: &lettre::Message) -> Result<(), Failure> {
         self.close_idle_connections();
         let idle_connection = self.idle_connections.lock().pop();
         let mut connection = match idle_connection {

@@ -1,12 +1,13 @@
 //! Access tokens: a JWT for an API, and otherwise a sealed copy of its grant.
 
 use super::Settings;
-use super::rules::claims::{ACCESS_TOKEN_TYPE, TokenClaims};
+use super::rules::claims::TokenClaims;
 use super::rules::error::OAuthCode::*;
 use super::rules::error::Result;
 use super::rules::permissions::TokenScope;
 use super::rules::tokens::AccessToken;
 use crate::database::{DatabaseError, Store};
+use crate::provider::rules::tokens::ACCESS_TOKEN_TYPE;
 use crate::secrets::encode_base64url;
 use crate::service::Service;
 use crate::time::get_time_ms;

@@ -26,9 +26,10 @@ use super::rules::error::{OAuthError, Result};
 use super::rules::parameters::Parameters;
 use super::{consent, hints, responses::has_form};
 use crate::accounts::{Session, confirm_session, find_unconfirmed_session};
+use crate::assurance::Level;
 use crate::database::Store;
 use crate::error::{ApiError, ErrorCode};
-use crate::factors::{Level, create_factors_page};
+use crate::factors::create_factors_page;
 use crate::http::{Browser, FailureCode, escape_html, find_cookie, format_cookie};
 use crate::pages::{Page, ReturnPath, encode_parameter, redirect_to};
 use crate::secrets::{create_secret, encode_base64url};
@@ -119,7 +120,7 @@ pub(super) async fn resume_authorization(
     let Some((text, request)) = find_request(&service, &headers, &id).await? else {
         // It has expired, another tab has completed it, or it began in another browser. The account
         // page links to the client in the query, which a login must therefore keep.
-        return Ok(match find_unconfirmed_session(&service, &browser).await? {
+        return Ok(match find_unconfirmed_session(&service.accounts, &browser).await? {
             Some(_) => {
                 redirect_to(&uri.query().map_or("/account".into(), |it| format!("/account?{it}")))
             }
@@ -241,14 +242,14 @@ async fn find_accepted_session(
     browser: &Browser,
     request: &AuthorizationRequest,
 ) -> Result<Option<Session>> {
-    let session = find_unconfirmed_session(service, browser).await?;
+    let session = find_unconfirmed_session(&service.accounts, browser).await?;
     // OpenID Connect Core, section 3.1.2.1.
     let is_declined = session.as_ref().is_some_and(|it| request.is_declined_by(describe_login(it)));
     LoginRequired.require(!is_declined, "the user is not that of id_token_hint")?;
     let Some(session) = session.filter(|it| request.accepts_login(describe_login(it))) else {
         return Ok(None);
     };
-    Ok(confirm_session(service, &session).await?.then_some(session))
+    Ok(confirm_session(&service.accounts, &session).await?.then_some(session))
 }
 
 /// Without `shows_form`, it redirects to the request's path.

@@ -12,10 +12,9 @@ use serde_json::{Value, json};
 
 use super::rules::authorization::AuthorizationRequest;
 use crate::accounts::{Session, find_session};
-use crate::api::Body;
 use crate::database::{DatabaseError, Store};
 use crate::error::{ApiError, ErrorCode};
-use crate::http::Browser;
+use crate::http::{Body, Browser};
 use crate::pages::{Page, ReturnPath};
 use crate::service::Service;
 
@@ -37,7 +36,8 @@ pub async fn record_answer(
     browser: Browser,
     Body(answer): Body<Answer>,
 ) -> Result<Json<Value>, ApiError> {
-    let session = find_session(&service, &browser).await?.filter(|it| it.email == answer.email);
+    let session =
+        find_session(&service.accounts, &browser).await?.filter(|it| it.email == answer.email);
     let session = session.ok_or(ErrorCode::LoginRequired)?;
     let value = (answer.request_id, answer.is_granted);
     get_store(&service).set(&session.id, &value, ANSWER_LIFETIME_MS, None).await?;

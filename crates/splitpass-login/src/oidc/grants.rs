@@ -1,107 +1,16 @@
 //! The table `grants`: one row for each redeemed code, which all of its tokens need.
 
-use const_format::{concatcp, str_replace};
 use splitpass_verifier::Nonce;
 
 use super::offline;
-use super::refresh_tokens::ROTATE_TOKEN;
 use super::rules::tokens::{AuthorizationCode, Grant};
-use crate::accounts::{SESSION_COLUMNS, SESSION_CONDITION, Session, confirm_session};
-use crate::database::{BatchQuery, Batcher, Database, Row, Value, params};
+use crate::accounts::{Session, confirm_session};
+use crate::database::{Row, params};
 use crate::error::ApiError;
 use crate::log::log_error;
+use crate::provider::list_grant_values;
 use crate::service::Service;
 use crate::time::get_time_ms;
-
-const SESSION_TABLES: &str = "sessions JOIN accounts ON accounts.id = sessions.account_id";
-
-/// Builds both forms of a read, in which `$1` to `$3` are the arguments of one call.
-macro_rules! define_read {
-    ($($sql:expr),+ $(,)?) => {{
-        const SQL: &str = concatcp!($($sql),+);
-        BatchQuery {
-            // `OFFSET 0` keeps the planner from replacing the index probes with a scan.
-            postgresql: concatcp!(
-                "SELECT result.*, input.index
-                FROM unnest($1, $2, $3) WITH ORDINALITY AS input (value_1, value_2, value_3, index)
-                CROSS JOIN LATERAL (",
-                str_replace!(SQL, "$", "input.value_"),
-                " OFFSET 0) AS result"
-            ),
-            sqlite: SQL,
-        }
-    }};
-}
-
-const FIND_CODE_SESSION: BatchQuery = define_read!(
-    "SELECT ",
-    SESSION_COLUMNS,
-    ", (SELECT min(grants.expiry_time) FROM grants
-        WHERE session_id = sessions.id AND client_id = $2) AS grant_expiry_time FROM ",
-    SESSION_TABLES,
-    " WHERE sessions.id = $1 AND sessions.expiry_time > $3 AND ",
-    SESSION_CONDITION,
-);
-
-const FIND_GRANT_SESSION: BatchQuery = define_read!(
-    "SELECT ",
-    SESSION_COLUMNS,
-    " FROM ",
-    SESSION_TABLES,
-    " JOIN grants ON grants.session_id = sessions.id
-    WHERE grants.id = $1 AND client_id = $2 AND is_revoked = 0 AND sessions.expiry_time > $3 AND ",
-    SESSION_CONDITION,
-);
-
-/// Returns the account of a valid session, to the first call for each grant.
-///
-/// The lock makes a concurrent logout see the new row, or this statement see the logout.
-pub(super) const INSERT_GRANT: BatchQuery = BatchQuery {
-    postgresql: concatcp!(
-        "WITH input AS (
-            SELECT * FROM unnest($1, $2, $3, $4, $5)
-            WITH ORDINALITY AS input (session_id, id, client_id, expiry_time, time, index)),
-        inserted AS (
-            INSERT INTO grants (id, session_id, sid, account_id, client_id, expiry_time)
-            SELECT id, session_id, session_id, account_id, client_id, expiry_time FROM input
-            CROSS JOIN LATERAL (SELECT account_id FROM ",
-        SESSION_TABLES,
-        " WHERE sessions.id = input.session_id AND sessions.expiry_time > input.time AND ",
-        SESSION_CONDITION,
-        " FOR SHARE OF sessions) AS session
-            ON CONFLICT DO NOTHING RETURNING id, account_id)
-        SELECT min(account_id) AS account_id, min(index) FROM (
-            SELECT id, NULL AS account_id, index FROM input
-            UNION ALL SELECT id, account_id, NULL FROM inserted
-        ) AS ids GROUP BY id HAVING count(*) > count(index)"
-    ),
-    sqlite: concatcp!(
-        "INSERT INTO grants (id, session_id, sid, account_id, client_id, expiry_time)
-        SELECT $2, $1, $1, account_id, $3, $4 FROM ",
-        SESSION_TABLES,
-        " WHERE sessions.id = $1 AND sessions.expiry_time > $5 AND ",
-        SESSION_CONDITION,
-        " ON CONFLICT DO NOTHING RETURNING account_id"
-    ),
-};
-
-pub struct GrantQueries {
-    find_code_session: Batcher,
-    find_grant_session: Batcher,
-    insert_grant: Batcher,
-    pub(super) rotate_token: Batcher,
-}
-
-impl GrantQueries {
-    pub fn new(database: &Database) -> Self {
-        Self {
-            find_code_session: Batcher::new(database, FIND_CODE_SESSION),
-            find_grant_session: Batcher::new(database, FIND_GRANT_SESSION).with_concurrency_limit(),
-            insert_grant: Batcher::new(database, INSERT_GRANT),
-            rotate_token: Batcher::new(database, ROTATE_TOKEN),
-        }
-    }
-}
 
 /// Returns the code's account, unless its session has ended or the code was redeemed before.
 ///
@@ -169,16 +78,7 @@ pub async fn revoke_grant(service: &Service, id: &str) -> Result<bool, ApiError>
     Ok(service.database.execute(sql, params![id]).await? > 0)
 }
 
-/// Returns the parameters of [`INSERT_GRANT`].
-pub(super) fn list_grant_values(
-    AuthorizationCode { grant, session_id, .. }: &AuthorizationCode,
-    expiry_time: Option<i64>,
-    now: i64,
-) -> Vec<Value> {
-    params![session_id, grant.derive_id(), &grant.client_id, expiry_time, now]
-}
-
 async fn confirm_row(service: &Service, row: Option<&Row>) -> Result<Option<Session>, ApiError> {
     let Some(session) = row.map(Session::from_row).transpose()? else { return Ok(None) };
-    Ok(confirm_session(service, &session).await?.then_some(session))
+    Ok(confirm_session(&service.accounts, &session).await?.then_some(session))
 }

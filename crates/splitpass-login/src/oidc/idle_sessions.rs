@@ -78,7 +78,7 @@ async fn check_batch(service: &Service, cursor: &mut Cursor) -> anyhow::Result<(
 
 async fn check_session(service: &Service, row: &Row) -> Result<(), ApiError> {
     let session = Session::from_row(row)?;
-    if !is_password_current(service, &session.token).await? {
+    if !is_password_current(&service.accounts, &session.token).await? {
         service.database.execute(DETACH_GRANTS, params![session.id, session.login_time]).await?;
     }
     Ok(())

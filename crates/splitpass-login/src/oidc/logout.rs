@@ -27,7 +27,7 @@ pub async fn confirm_logout(
     };
     let settings = service.oidc.get_settings();
     let return_url = find_return_url(&parameters, hint.as_ref(), &settings.clients).map(Into::into);
-    Ok(match can_end_session(&service, &browser).await? {
+    Ok(match can_end_session(&service.accounts, &browser).await? {
         true => Page::Logout { return_url }.into_response(),
         false => redirect_to(return_url.as_deref().unwrap_or("/logged-out")),
     })

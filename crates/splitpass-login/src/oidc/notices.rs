@@ -12,10 +12,10 @@ use tokio_util::task::TaskTracker;
 
 use super::rules::logout::{LOGOUT_TOKEN_TYPE, Notice};
 use super::rules::tokens::Grant;
-use super::stored_tokens;
 use crate::database::params;
 use crate::jobs::repeat_job;
 use crate::log::log_error;
+use crate::provider::stored_tokens;
 use crate::secrets::create_secret;
 use crate::service::Service;
 use crate::time::get_time_ms;

@@ -6,10 +6,10 @@
 
 use const_format::concatcp;
 
-use super::grants::{INSERT_GRANT, list_grant_values};
 use super::rules::tokens::{AuthorizationCode, Grant};
 use crate::accounts::SESSION_CONDITION;
 use crate::database::{Database, DatabaseError, Row, params};
+use crate::provider::{INSERT_GRANT, list_grant_values};
 use crate::time::get_time_ms;
 
 /// Per account and client. A logout everywhere must end all of them in one transaction.

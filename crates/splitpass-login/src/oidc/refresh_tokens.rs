@@ -4,35 +4,16 @@ use borsh::BorshDeserialize;
 use const_format::concatcp;
 
 use super::rules::clients::Client;
-use super::rules::tokens::{Grant, RefreshToken, Scopes};
-use crate::database::{BatchQuery, Value, params};
+use super::rules::tokens::{Grant, RefreshToken};
+use crate::database::{Value, params};
 use crate::error::ApiError;
+use crate::provider::rules::scopes::Scopes;
+use crate::provider::{IS_USABLE, ROTATE_TOKEN};
 use crate::sealing::SealingKeys;
 use crate::service::Service;
 
 const PURPOSE: &str = "refresh token 2";
 const FIRST_PURPOSE: &str = "refresh token";
-
-/// `$2` is the token's `id`, `$3` its `parent_id`, and `$4` the start of the grace period.
-const IS_USABLE: &str =
-    "id = $1 AND (refresh_token_id = $3 OR (refresh_token_id = $2 AND refresh_time > $4))";
-
-/// A repetition keeps `refresh_time`, so it does not extend the grace period.
-pub const ROTATE_TOKEN: BatchQuery = BatchQuery {
-    postgresql: "UPDATE grants SET refresh_token_id = token_id,
-            refresh_time = CASE WHEN refresh_token_id = token_id THEN refresh_time ELSE time END
-        FROM unnest($1, $2, $3, $4, $5) WITH ORDINALITY
-            AS input (id, token_id, parent_id, min_time, time, index)
-        WHERE grants.id = input.id AND (refresh_token_id = parent_id
-            OR (refresh_token_id = token_id AND refresh_time > min_time))
-        RETURNING index",
-    sqlite: concatcp!(
-        "UPDATE grants SET refresh_token_id = $2,
-            refresh_time = CASE WHEN refresh_token_id = $2 THEN refresh_time ELSE $5 END WHERE ",
-        IS_USABLE,
-        " RETURNING id"
-    ),
-};
 
 /// A token from before migration 006.
 #[derive(BorshDeserialize)]

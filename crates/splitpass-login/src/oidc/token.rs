@@ -19,10 +19,12 @@ use super::rules::dpop::Proof;
 use super::rules::error::OAuthCode::*;
 use super::rules::error::Result;
 use super::rules::permissions::TokenScope;
-use super::rules::tokens::{AuthorizationCode, Grant, ID_TOKEN_TYPE, Scopes};
+use super::rules::tokens::{AuthorizationCode, Grant, ID_TOKEN_TYPE};
 use super::{grants, refresh_tokens};
-use crate::accounts::{Account, EventOrigin, EventType};
+use crate::accounts::{Account, EventOrigin};
+use crate::event_types::EventType;
 use crate::http::Browser;
+use crate::provider::rules::scopes::Scopes;
 use crate::service::Service;
 use crate::time::get_time_ms;
 

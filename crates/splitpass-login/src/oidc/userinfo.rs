@@ -15,8 +15,8 @@ use super::rules::authentication::strip_scheme;
 use super::rules::error::OAuthCode::*;
 use super::rules::error::{OAuthError, Result};
 use super::rules::parameters::Parameters;
-use super::rules::tokens::Scopes;
 use super::{access_tokens, grants};
+use crate::provider::rules::scopes::Scopes;
 use crate::service::Service;
 
 #[derive(Serialize)]

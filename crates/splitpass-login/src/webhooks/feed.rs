@@ -8,13 +8,12 @@ use serde_json::{Value, json};
 use strum::IntoEnumIterator as _;
 
 use super::WebhookConfig;
-use crate::accounts::EventType;
+use crate::accounts::logins::MAX_COMMIT_DELAY_MS;
 use crate::database::{Database, DatabaseError, PERMANENT_LIFETIME_MS, Row, Store, params};
+use crate::event_types::EventType;
 use crate::service::Service;
 use crate::time::format_time;
 
-/// The event of a plain login that commits later than this gets a new time.
-pub const MAX_COMMIT_DELAY_MS: i64 = 3000;
 /// How old an event is when it is sent. It also covers twice the difference between two clocks.
 const DELIVERY_DELAY_MS: i64 = MAX_COMMIT_DELAY_MS + 2000;
 /// A window ends with the millisecond in which a table reaches this number of rows.

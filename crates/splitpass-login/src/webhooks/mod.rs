@@ -3,7 +3,6 @@
 //! No event is queued. Each endpoint has a cursor, a time before which it has accepted every event,
 //! and one instance at a time advances it. So a login needs no further write.
 
-mod config;
 mod feed;
 
 use std::time::Duration;
@@ -17,9 +16,7 @@ use http::header::CONTENT_TYPE;
 use itertools::Itertools as _;
 use serde_json::{Value, json};
 
-use self::config::SigningKey;
-pub use self::config::{WebhookConfig, check_webhooks};
-pub use self::feed::MAX_COMMIT_DELAY_MS;
+use crate::config::{SigningKey, WebhookConfig};
 use crate::database::params;
 use crate::http::HttpClient;
 use crate::jobs::repeat_job;

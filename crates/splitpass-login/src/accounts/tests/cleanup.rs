@@ -1,7 +1,7 @@
 use super::support::{Fixture, create_browser, test_both_databases};
-use crate::accounts::cleanup::{authorize_erasure, clean_up_accounts, delete_expired_rows};
 use crate::accounts::decoys::{lower_decoy_fraction, raise_decoy_fraction};
 use crate::database::params;
+use crate::jobs::cleanup::{authorize_erasure, clean_up_accounts, delete_expired_rows};
 
 test_both_databases!(
     expired_session_leaves_its_event_and_a_due_notice,

@@ -10,10 +10,11 @@ use serde_json::json;
 use splitpass_prerequisites::requires_program;
 
 use super::support::{Fixture, create_browser, post};
-use crate::accounts::{Account, create_uuid, find_unconfirmed_session};
+use crate::accounts::{Account, find_unconfirmed_session};
 use crate::database::params;
 use crate::database::tests::{TestServer, wait_until};
 use crate::http::Browser;
+use crate::secrets::create_uuid;
 use crate::service::Service;
 
 const USER_COUNT: usize = 16;
@@ -95,7 +96,7 @@ async fn promotion_loses_no_acknowledged_session_logout_or_link() {
 
     let History { browsers, recipients } = history.into_inner();
     for (browser, expected) in browsers {
-        let session = find_unconfirmed_session(&other_instance, &browser).await.unwrap();
+        let session = find_unconfirmed_session(&other_instance.accounts, &browser).await.unwrap();
         assert_eq!(session.is_some(), expected);
     }
     let rows = fixture.service.database.query("SELECT content FROM messages", params![]).await;

@@ -2,7 +2,8 @@ use futures::future::join_all;
 use serde_json::json;
 
 use super::support::{Fixture, create_browser, post, test_both_databases};
-use crate::accounts::{EventCategory, can_end_session, list_events};
+use crate::accounts::{can_end_session, list_events};
+use crate::event_types::EventCategory;
 use crate::http::Browser;
 use crate::secrets::create_secret;
 
@@ -51,7 +52,7 @@ async fn challenge_is_accepted_once(fixture: &Fixture) {
         "invalid_credentials"
     );
     fixture.log_out(owner, false).await;
-    crate::accounts::cleanup::delete_expired_rows(service).await.unwrap();
+    crate::jobs::cleanup::delete_expired_rows(service).await.unwrap();
     let reply = post(service, &mut create_browser(), "login", &proofs[0]).await;
     assert_eq!(reply["code"], "invalid_credentials");
 }
@@ -110,7 +111,7 @@ async fn application_cannot_end_a_session_with_its_sid(fixture: &Fixture) {
     let sid = fixture.find_session(&browser).await.unwrap().id;
     for handle in [sid.clone(), format!("{sid}~"), format!("{sid}~{}", &create_secret()[..22])] {
         let mut other = Browser { session_cookie: Some(format!("{handle}.x")), ..create_browser() };
-        assert!(!can_end_session(&fixture.service, &other).await.unwrap());
+        assert!(!can_end_session(&fixture.service.accounts, &other).await.unwrap());
         fixture.log_out(&mut other, false).await;
     }
     assert!(fixture.find_session(&browser).await.is_some());

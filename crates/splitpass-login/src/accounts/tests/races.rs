@@ -5,8 +5,8 @@ use splitpass_prerequisites::requires_program;
 
 use super::support::{Fixture, PASSWORD, create_browser, post};
 use crate::accounts::Account;
-use crate::accounts::cleanup::clean_up_accounts;
 use crate::database::params;
+use crate::jobs::cleanup::clean_up_accounts;
 
 #[requires_program("postgres")]
 #[tokio::test]

@@ -11,12 +11,13 @@ use splitpass_testkit::TestCluster;
 use tower::ServiceExt as _;
 
 use crate::accounts::links::{Evidence, add_permit};
-use crate::accounts::{Account, Session, create_uuid, find_session};
+use crate::accounts::{Account, Session, find_session};
+use crate::commands::create_secrets_file;
 use crate::config::Config;
 use crate::database::tests::TestServer;
 use crate::database::{Database, params};
 use crate::http::Browser;
-use crate::secrets::{create_secret, create_secrets_file};
+use crate::secrets::{create_secret, create_uuid};
 use crate::service::Service;
 
 pub const PASSWORD: &str = "correct horse battery";
@@ -95,7 +96,7 @@ impl Fixture {
     }
 
     pub async fn find_session(&self, browser: &Browser) -> Option<Session> {
-        find_session(&self.service, browser).await.unwrap()
+        find_session(&self.service.accounts, browser).await.unwrap()
     }
 
     /// `sql` must return one integer.
