@@ -26,7 +26,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use tokio_rustls::TlsAcceptor;
 
 use crate::ResponseBody;
-use crate::server::Server;
+use crate::state::Server;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A connection closes this long after its last request. It exceeds the 60 s for which common

@@ -17,6 +17,7 @@ mod request;
 mod response;
 mod round;
 mod server;
+mod state;
 mod warnings;
 
 pub use self::config::{RelayConfig, RelayOptions};

@@ -18,7 +18,7 @@ use tokio::task::{unconstrained, yield_now};
 use tokio::time::{Instant, sleep};
 
 use crate::connection::{admit_connection, serve_connection};
-use crate::server::Server;
+use crate::state::Server;
 
 /// Of each worker's listener, and of its own queue. A worker serves these in about 200 ms.
 pub(crate) const LISTEN_BACKLOG: i32 = 512;
