@@ -16,8 +16,8 @@ use splitpass_store::CommitSchedule;
 use tokio::runtime::Handle;
 
 use crate::relay_link::LinkCarrier;
-use crate::server::Server;
 use crate::sockets::count_dropped_datagrams;
+use crate::state::Server;
 
 /// The workers that one receiver supplies.
 pub(crate) const WORKERS_PER_RECEIVER: usize = 8;

@@ -10,10 +10,10 @@ use splitpass_node::{Ingress, Job, Node};
 use splitpass_protocol::message::{Refusal, Reply, Request};
 use splitpass_protocol::transport::Hint;
 
-use crate::monitoring::RequestKind;
-use crate::server::Server;
+use crate::metrics::RequestKind;
 use crate::shutdown::InFlightRequest;
 use crate::sockets::ConnectionPermit;
+use crate::state::Server;
 
 /// The most requests in progress, apart from those that complete an operation. They accumulate
 /// only while the disk or another node stalls.

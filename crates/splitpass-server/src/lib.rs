@@ -5,6 +5,7 @@
 //! [`PeerClient`] talks to nodes as one of the operators.
 
 mod admin;
+mod admin_messages;
 mod anonymous_connections;
 mod audit_log;
 mod check;
@@ -18,24 +19,28 @@ mod files;
 pub mod fuzzing;
 mod https;
 mod ingress;
+mod link_messages;
 mod link_replies;
 mod load_samples;
 mod logging;
 mod memory;
+mod metrics;
 mod monitoring;
 mod padding;
 mod peer;
+mod private_files;
 mod relay_link;
 mod runtimes;
 mod server;
 mod shutdown;
 mod sockets;
+mod state;
 mod tls;
 
 pub use splitpass_node::admission::RateLimitConfig;
 pub use splitpass_store::is_complete_backup;
 
-pub use self::admin::{AdminError, AdminRequest, AdminResponse, NodeStatus};
+pub use self::admin_messages::{AdminError, AdminRequest, AdminResponse, NodeStatus};
 pub use self::check::{check_config, check_credentials};
 pub use self::cluster_watch::MIN_HOLDER_COUNT;
 pub use self::config::{
@@ -44,10 +49,11 @@ pub use self::config::{
 };
 pub use self::error::ServerError;
 pub use self::files::{
-    force_rebuild, initialize_data_directory, initialize_development_directory, read_private_file,
+    force_rebuild, initialize_data_directory, initialize_development_directory,
     restore_data_directory,
 };
 pub use self::peer::PeerClient;
+pub use self::private_files::read_private_file;
 pub use self::server::run;
 pub use self::sockets::reserve_descriptors;
 

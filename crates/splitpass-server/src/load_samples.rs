@@ -8,7 +8,7 @@ use splitpass_node::admission::PacketResult;
 use splitpass_node::balance::{DiskUsage, LoadSample, SAMPLE_INTERVAL};
 use tokio::runtime::Handle;
 
-use crate::server::Server;
+use crate::state::Server;
 
 /// Totals since the node's start.
 struct Counters {

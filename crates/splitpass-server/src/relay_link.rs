@@ -13,19 +13,15 @@ use rand::RngExt;
 use rand::rand_core::UnwrapErr;
 use rand::rngs::SysRng;
 use splitpass_crypto::{PublicSealingKey, SymmetricKey, seal};
-use splitpass_node::Ingress;
-use splitpass_node::admission::{Level, Origin, Rank, RateTable, SourceClass, require_nonzero};
+use splitpass_node::admission::{RateTable, require_nonzero};
 use splitpass_protocol::ClusterId;
 use splitpass_protocol::transport::link::{
     DatagramSize, ForwardedPacket, LinkCookie, LinkReply, LinkReplyBody, LinkRequest,
     LinkRequestBody, PROBE_BYTES, REPLY_CAPACITY_BYTES, Welcome, build_link_key_context,
-    measure_packet,
 };
-use splitpass_protocol::transport::{Hint, ReplyBody, ReplyPacket};
 use subtle::ConstantTimeEq;
 
-use crate::link_replies::{ReplyBuffers, ReturnPath};
-use crate::server::Server;
+use crate::link_replies::ReplyBuffers;
 use crate::{NodeConfig, ServerError};
 
 /// Also bounds how long a host on the path can replay a batch.
@@ -34,10 +30,10 @@ const COOKIE_LIFETIME_S: u32 = 10;
 const PACKETS_PER_OPERATION: NonZeroU32 = require_nonzero::<8>();
 
 pub(crate) struct RelayLinks {
-    start_time: Instant,
+    pub(crate) start_time: Instant,
     cookie_key: SymmetricKey,
     listed_relays: HashMap<PublicSealingKey, ListedRelay>,
-    reply_buffers: Arc<ReplyBuffers>,
+    pub(crate) reply_buffers: Arc<ReplyBuffers>,
 }
 
 /// How a link's message arrived.
@@ -49,7 +45,7 @@ pub(crate) enum LinkCarrier {
     Https,
 }
 
-struct ListedRelay {
+pub(crate) struct ListedRelay {
     link_key: SymmetricKey,
     sealed_key: [u8; 80],
     /// Packets that need a key exchange. Their limit is reached first, so that logins can finish.
@@ -58,7 +54,7 @@ struct ListedRelay {
 }
 
 /// What a valid message asks for.
-enum Accepted<'a> {
+pub(crate) enum Accepted<'a> {
     Probe(Welcome),
     Batch {
         relay: Option<&'a ListedRelay>,
@@ -68,68 +64,8 @@ enum Accepted<'a> {
     },
 }
 
-impl Server {
-    /// Passes each reply to `message` to `send`, or drops `send` for silence. Needs a worker runtime.
-    pub(crate) fn serve_link_message(
-        self: &Arc<Self>,
-        message: &[u8],
-        address: IpAddr,
-        carrier: LinkCarrier,
-        mut send: impl FnMut(Vec<u8>) + Send + 'static,
-    ) {
-        let now = self.relay_links.start_time.elapsed();
-        let Some((link_id, accepted)) =
-            self.relay_links.accept_message(message, address, carrier, now)
-        else {
-            return self.metrics.count_link_message("refused");
-        };
-        let (relay, packets, max_reply_bytes, path) = match accepted {
-            Accepted::Probe(welcome) => {
-                self.metrics.count_link_message("probe");
-                return send(encode_welcome(link_id, welcome, message.len()));
-            }
-            Accepted::Batch { relay, packets, max_reply_bytes, size } => {
-                (relay, packets, max_reply_bytes, ReturnPath::new(address, link_id, size, send))
-            }
-        };
-        self.metrics.count_link_message(if relay.is_some() { "listed" } else { "unlisted" });
-        let age = if let LinkCarrier::Datagram { age } = carrier { Some(age) } else { None };
-        let buffer = age.map(|_| self.relay_links.reply_buffers.acquire_buffer(&path));
-        for ForwardedPacket { source, packet } in packets {
-            let (buffer, path) = (buffer.clone(), Arc::clone(&path));
-            let respond = move |reply: Option<ReplyPacket>| {
-                if let Some(mut reply) = reply {
-                    if measure_packet(&reply) > max_reply_bytes {
-                        reply.body = ReplyBody::Hint(Hint::TooLarge);
-                    }
-                    match buffer {
-                        Some(buffer) => buffer.add_reply(path, reply),
-                        None => path.send_reply(LinkReplyBody::Packets(vec![reply])),
-                    }
-                }
-            };
-            let origin = match relay.and(source) {
-                Some(source) => {
-                    Origin { address: source.to_canonical(), class: SourceClass::Relayed }
-                }
-                None => Origin { address: address.to_canonical(), class: SourceClass::Validated },
-            };
-            let admit_relay = |rank: &mut Rank| {
-                let is_continuation = rank.level == Level::Continuation;
-                let is_admitted =
-                    relay.is_none_or(|relay| relay.admit_packet(is_continuation, now));
-                if !is_admitted {
-                    self.metrics.capped_relay_packets.inc();
-                }
-                is_admitted
-            };
-            self.submit_packet(packet, origin, age, admit_relay, respond);
-        }
-    }
-}
-
 /// Pads the welcome to the size that a probe of `probe_length` bytes tests.
-fn encode_welcome(link_id: u64, welcome: Welcome, probe_length: usize) -> Vec<u8> {
+pub(crate) fn encode_welcome(link_id: u64, welcome: Welcome, probe_length: usize) -> Vec<u8> {
     let mut bytes = LinkReply { link_id, body: LinkReplyBody::Welcome(welcome) }.encode();
     let size = DatagramSize::from_length(probe_length);
     if size > DatagramSize::Minimal {
@@ -168,7 +104,7 @@ impl RelayLinks {
         })
     }
 
-    fn accept_message(
+    pub(crate) fn accept_message(
         &self,
         message: &[u8],
         address: IpAddr,
@@ -219,7 +155,7 @@ impl RelayLinks {
 }
 
 impl ListedRelay {
-    fn admit_packet(&self, has_channel: bool, now: Duration) -> bool {
+    pub(crate) fn admit_packet(&self, has_channel: bool, now: Duration) -> bool {
         // The cap is on the key, from whichever addresses it is used.
         (has_channel || self.first_packets.admit_key(&[], now))
             && self.all_packets.admit_key(&[], now)

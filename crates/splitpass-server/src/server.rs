@@ -1,4 +1,4 @@
-//! Start-up, reload and shutdown of a node.
+//! Start-up, signals and shutdown of a node.
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
@@ -8,8 +8,7 @@ use rand::RngExt;
 use rand::rand_core::UnwrapErr;
 use rand::rngs::SysRng;
 use splitpass_node::admission::{Admission, AdmissionParameters};
-use splitpass_node::{Job, Node, NodeParameters};
-use splitpass_protocol::cluster::Cluster;
+use splitpass_node::{Node, NodeParameters};
 use splitpass_protocol::store::Store;
 use splitpass_store::DiskStore;
 use tokio::net::TcpListener;
@@ -25,7 +24,8 @@ use crate::files::{Credentials, build_store_options, load_cluster};
 use crate::https::{bind_client_listeners, serve_clients};
 use crate::ingress::{MAX_NEW_REQUEST_COUNT, serve_queue};
 use crate::load_samples::sample_load;
-use crate::monitoring::{Metrics, serve_monitoring};
+use crate::metrics::Metrics;
+use crate::monitoring::serve_monitoring;
 use crate::peer::serve_peers;
 use crate::relay_link::RelayLinks;
 use crate::runtimes::{Executors, Runtimes, count_default_workers};
@@ -34,6 +34,7 @@ use crate::sockets::{
     BACKLOG, ConnectionLimit, bind_datagram_sockets, bind_listener, register_listener,
     reserve_client_descriptors,
 };
+use crate::state::Server;
 use crate::tls::TlsContext;
 use crate::{NodeConfig, PeerClient, ServerError, memory};
 
@@ -41,24 +42,6 @@ use crate::{NodeConfig, PeerClient, ServerError, memory};
 const CLUSTER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const FINAL_AUDIT_TIMEOUT: Duration = Duration::from_secs(1);
 const FINAL_FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// What all connections of a node share.
-pub(crate) struct Server {
-    pub(crate) config: NodeConfig,
-    pub(crate) node: Arc<Node>,
-    pub(crate) store: Arc<DiskStore>,
-    pub(crate) tls: watch::Sender<Arc<TlsContext>>,
-    pub(crate) client_connections: Arc<ConnectionLimit>,
-    /// One permit for each byte of the large responses that are being sent.
-    pub(crate) free_response_bytes: Semaphore,
-    pub(crate) new_requests: Arc<ConnectionLimit>,
-    pub(crate) admission: Admission<Job<Self>>,
-    pub(crate) worker_wakeups: Vec<Notify>,
-    pub(crate) relay_links: RelayLinks,
-    pub(crate) shutdown: Shutdown,
-    pub(crate) metrics: Metrics,
-    pub(crate) audit_log: Arc<AuditLog>,
-}
 
 /// Serves until SIGTERM or SIGINT, and reloads keys and certificates on SIGHUP.
 ///
@@ -231,47 +214,5 @@ impl Server {
             memory_budget_mib = storage.memory_budget_mib, "listening"
         );
         Ok((server, receivers))
-    }
-
-    /// Reopens the audit log, and reads `cluster.json`, the private keys and the certificates again.
-    /// After an error the node keeps its keys and certificates.
-    pub(crate) fn reload(&self) -> Result<(), ServerError> {
-        self.audit_log.reopen();
-        let result = self.replace_credentials();
-        self.metrics.has_reload_failed.set(result.is_err().into());
-        match &result {
-            Ok(()) => tracing::info!(target: "audit", "reloaded keys and certificates"),
-            Err(error) => tracing::error!(target: "audit", %error, "reload failed"),
-        }
-        result
-    }
-
-    fn replace_credentials(&self) -> Result<(), ServerError> {
-        let credentials = Credentials::load(&self.config)?;
-        // The node would report shares that it cannot decrypt, and never recover them.
-        if credentials.keys.get_storage_key() != self.node.get_keys().get_storage_key() {
-            return Err(ServerError::for_file(&self.config.files.operator_keys)(
-                "the storage key has changed; after a replacement of the operator, restart the node \
-                 with an empty data directory",
-            ));
-        }
-        (self.node.reload_cluster(load_cluster(&self.config)?.get_document()))
-            .map_err(ServerError::for_file(&self.config.files.cluster))?;
-        let tls = credentials.verify(&self.config, &self.node.get_cluster())?;
-        self.node.set_keys(credentials.keys);
-        self.tls.send_replace(Arc::new(tls));
-        Ok(())
-    }
-
-    /// Makes TLS trust the roots in the newest `cluster.json` that the node has accepted.
-    pub(crate) fn refresh_tls_roots(&self) {
-        self.tls.send_if_modified(|tls| {
-            let cluster = self.node.get_cluster();
-            let is_outdated = !Cluster::have_same_chains(&tls.cluster_digest, cluster.get_digest());
-            if is_outdated {
-                *tls = Arc::new(TlsContext::new(tls.identity.clone(), &cluster));
-            }
-            is_outdated
-        });
     }
 }

@@ -33,9 +33,9 @@ use super::response::{
     Response, add_cors_headers, build_binary_response, build_error, build_packet_response,
     build_preflight_response,
 };
-use crate::monitoring::ConnectionResult;
+use crate::metrics::ConnectionResult;
 use crate::relay_link::LinkCarrier;
-use crate::server::Server;
+use crate::state::Server;
 
 /// Where clients of format version 1 post. They report the response's first byte as a version.
 const VERSION_1_PATH: &str = "/v1/request";

@@ -25,11 +25,10 @@ use tokio_rustls::TlsAcceptor;
 use self::client_hello::{peek_protocol, wait_for_protocol};
 use self::connection::{Peer, serve_requests};
 use self::proxy::read_proxy_header;
-
 use crate::ServerError;
-use crate::monitoring::ConnectionResult;
-use crate::server::Server;
+use crate::metrics::ConnectionResult;
 use crate::sockets::{ConnectionPermit, accept_connection, bind_listeners, is_closed_by_peer};
+use crate::state::Server;
 
 /// The first byte of a TLS handshake. No HTTP request begins with it.
 const TLS_HANDSHAKE_RECORD: u8 = 22;
@@ -42,7 +41,7 @@ struct Accepted {
     permit: ConnectionPermit,
 }
 
-/// As [`bind_listeners`], and bounds the kernel's buffers of each accepted connection.
+/// As `bind_listeners`, and bounds the kernel's buffers of each accepted connection.
 pub fn bind_client_listeners(
     address: SocketAddr,
     count: usize,

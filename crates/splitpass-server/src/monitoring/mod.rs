@@ -1,6 +1,5 @@
 //! Plain HTTP on the private port: `/metrics`, `/livez` and `/readyz`.
 
-mod metrics;
 mod snapshot;
 
 use std::convert::Infallible;
@@ -18,10 +17,9 @@ use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 
-pub(crate) use self::metrics::{ConnectionResult, Metrics, RequestKind};
 use crate::anonymous_connections::AnonymousConnections;
-use crate::server::Server;
 use crate::sockets::accept_connection;
+use crate::state::Server;
 
 const MAX_CONNECTIONS: usize = 32;
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -108,13 +106,5 @@ impl Monitored for Server {
     fn register_metrics(&self, registry: &mut Registry) {
         self.metrics.register(registry);
         snapshot::register_snapshot(self, registry);
-    }
-}
-
-impl Server {
-    pub(crate) fn is_ready(&self) -> bool {
-        self.node.can_join_quorum()
-            && !self.node.is_awaiting_shares()
-            && !self.shutdown.is_draining()
     }
 }

@@ -9,8 +9,8 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use splitpass_protocol::OperatorIndex;
 
-use super::metrics::Label;
-use crate::server::Server;
+use crate::metrics::Label;
+use crate::state::Server;
 
 const CERTIFICATE_WARNING_PERIOD: Duration = Duration::from_secs(30 * 86_400);
 

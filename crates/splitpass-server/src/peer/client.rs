@@ -1,23 +1,20 @@
 //! Calls to other nodes.
 
-use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::future::{BoxFuture, ready};
-use parking_lot::Mutex;
 use splitpass_node::{NetworkError, PeerRequestClass, TableScale};
+use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::cluster::{Cluster, NodeAddress};
 use splitpass_protocol::encoding::{decode, encode};
-use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use super::Lane;
 use super::frame::{Frame, FrameKind, check_length};
-use super::known_sources::KnownSources;
-use super::link::{Call, Command, Destination, run_link};
+use super::link::{Call, Command, Destination, Links, Queue, run_link};
 use crate::runtimes::Executors;
 use crate::tls::{TlsContext, TlsIdentity};
 use crate::{AdminError, AdminRequest, AdminResponse, FileConfig, NodeConfig, ServerError};
@@ -34,24 +31,6 @@ const CERTIFICATE_FAILURE_LIFETIME: Duration = Duration::from_secs(5);
 /// Sends requests to nodes as one operator. Connections open on first use and close when idle.
 #[derive(Clone)]
 pub struct PeerClient(pub(super) Arc<Links>);
-
-pub(super) struct Links {
-    pub(super) tls: watch::Receiver<Arc<TlsContext>>,
-    /// A link removes its entry under this lock, and only while its queue is empty.
-    pub(super) queues: Mutex<HashMap<Destination, Queue>>,
-    pub(super) known_sources: Arc<KnownSources>,
-    /// When each operator's peer port last presented a certificate that does not verify.
-    pub(super) certificate_failure_times: Mutex<[Option<Instant>; OPERATOR_COUNT]>,
-    executors: Executors,
-    pub(super) table_scale: TableScale,
-    next_call_id: AtomicU64,
-    download_counts: [AtomicU64; OPERATOR_COUNT],
-}
-
-pub(super) struct Queue {
-    commands: mpsc::Sender<Command>,
-    free_bytes: Arc<Semaphore>,
-}
 
 /// Cancels a call unless it has completed.
 struct CancelGuard {

@@ -2,28 +2,30 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustls::AlertDescription;
 use rustls::pki_types::ServerName;
-use splitpass_node::{NetworkError, PeerRequest, ownership};
+use splitpass_node::{NetworkError, PeerRequest, TableScale, ownership};
 use splitpass_protocol::cluster::build_operator_tls_name;
 use splitpass_protocol::encoding::{decode, encode};
 use splitpass_protocol::message::Refusal;
-use splitpass_protocol::{OperatorIndex, Timestamp};
+use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex, Timestamp};
 use tokio::io::{AsyncRead, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
-use super::client::Links;
 use super::dial::connect_tcp;
 use super::frame::{Frame, FrameKind, FrameReader, write_frames};
+use super::known_sources::KnownSources;
 use super::{Lane, Preamble, wait_for_revocation};
+use crate::runtimes::Executors;
 use crate::tls::TlsContext;
 
 /// Ends before the kernel's second retransmission of a SYN, so a healed path is tried within 2 s.
@@ -60,6 +62,24 @@ type ResponseSender = oneshot::Sender<Result<Vec<u8>, NetworkError>>;
 struct PendingCalls {
     responses: HashMap<u64, ResponseSender>,
     last_call_time: Instant,
+}
+
+pub(super) struct Links {
+    pub(super) tls: watch::Receiver<Arc<TlsContext>>,
+    /// A link removes its entry under this lock, and only while its queue is empty.
+    pub(super) queues: Mutex<HashMap<Destination, Queue>>,
+    pub(super) known_sources: Arc<KnownSources>,
+    /// When each operator's peer port last presented a certificate that does not verify.
+    pub(super) certificate_failure_times: Mutex<[Option<std::time::Instant>; OPERATOR_COUNT]>,
+    pub(super) executors: Executors,
+    pub(super) table_scale: TableScale,
+    pub(super) next_call_id: AtomicU64,
+    pub(super) download_counts: [AtomicU64; OPERATOR_COUNT],
+}
+
+pub(super) struct Queue {
+    pub(super) commands: mpsc::Sender<Command>,
+    pub(super) free_bytes: Arc<Semaphore>,
 }
 
 /// Connects whenever `commands` is not empty. Ends when idle, or when the client is dropped.

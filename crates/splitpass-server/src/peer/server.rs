@@ -29,8 +29,8 @@ use super::{Lane, PeerClient, Preamble, wait_for_revocation};
 use crate::admin::handle_admin_request;
 use crate::anonymous_connections::{AnonymousConnections, Slot};
 use crate::runtimes::Executors;
-use crate::server::Server;
 use crate::sockets::{ConnectionLimit, accept_connection};
+use crate::state::Server;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_HANDSHAKES: usize = 512;

@@ -60,7 +60,7 @@ pub(crate) enum ConnectionResult {
     TooMany,
 }
 
-pub(super) type Label<Value> = [(&'static str, Value); 1];
+pub(crate) type Label<Value> = [(&'static str, Value); 1];
 type RequestLabels = [(&'static str, &'static str); 2];
 
 impl Default for Metrics {
@@ -123,7 +123,7 @@ impl Metrics {
         self.link_messages.get_or_create(&[("result", result)]).inc();
     }
 
-    pub(super) fn register(&self, registry: &mut Registry) {
+    pub(crate) fn register(&self, registry: &mut Registry) {
         registry.register("link_messages", "Messages from relays", self.link_messages.clone());
         let help = "Packets over a listed relay's operations_per_second";
         registry.register("capped_relay_packets", help, self.capped_relay_packets.clone());
