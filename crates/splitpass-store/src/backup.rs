@@ -6,11 +6,12 @@ use std::path::Path;
 
 use splitpass_protocol::store::{DamagedRange, Table};
 
-use crate::checkpoint::{CheckpointMode, URGENT_TRANSACTION_BYTES, take_chunk, write_checkpoint};
-use crate::database::{DatabaseError, Snapshot};
+use crate::checkpoint::{CheckpointMode, take_chunk, write_checkpoint};
+use crate::database::Snapshot;
 use crate::directory::{DataDirectory, check_free_space, remove_directory};
 use crate::engine::Engine;
-use crate::error::{DiskError, WithPath};
+use crate::error::{DatabaseError, DiskError, WithPath};
+use crate::limits::URGENT_TRANSACTION_BYTES;
 use crate::runs::Runs;
 
 /// Writes a data directory that holds exactly the batches up to the returned position. After an error

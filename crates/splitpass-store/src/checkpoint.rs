@@ -14,16 +14,16 @@ use splitpass_protocol::store::{StoreError, Table};
 
 use crate::database::DatabaseState;
 use crate::engine::{Engine, POLL_INTERVAL, RETRY_INTERVAL};
+use crate::limits::URGENT_TRANSACTION_BYTES;
 use crate::log::queue::build_closed_error;
 use crate::memtable::Change;
-use crate::runs::maintenance::{add_run, divide_attempts};
+use crate::run_maintenance::{add_run, divide_attempts};
 
 /// A checkpoint starts after this much log, which bounds the replay at a restart.
 const CHECKPOINT_LOG_BYTES: u64 = 64 << 20;
 
 /// The estimated page writes of one transaction. A group commit may queue behind that many.
 const PACED_TRANSACTION_BYTES: usize = 512 << 10;
-pub(crate) const URGENT_TRANSACTION_BYTES: usize = 4 << 20;
 
 /// The leaf and branch page that a row dirties if it is not near the previous one.
 const SCATTERED_ROW_BYTES: usize = 8 << 10;

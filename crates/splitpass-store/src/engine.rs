@@ -14,24 +14,22 @@ use smallvec::SmallVec;
 use splitpass_protocol::store::{Row, StoreError, Table, WriteBatch};
 
 use crate::StoreOptions;
-use crate::database::{Database, DatabaseError, DatabaseState};
+use crate::database::{Database, DatabaseState};
 use crate::directory::DataDirectory;
+use crate::error::DatabaseError;
 use crate::guard::{Guard, GuardStatus};
+use crate::limits::{validate_batch, validate_key};
 use crate::log::queue::{LogQueue, Signal};
 use crate::log::segments::SegmentPool;
 use crate::memtable::{Change, Memtable, OwnedChange};
 use crate::revisions::Revisions;
-use crate::runs::Runs;
-use crate::runs::maintenance::RunState;
+use crate::runs::{RunState, Runs};
 
 /// How often background threads look for work.
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// How long background threads wait after an I/O error.
 pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(250);
-
-const MAX_KEY_BYTES: usize = 255;
-const MAX_BATCH_BYTES: usize = 16 << 20;
 
 /// What a store's callers and threads share.
 pub(crate) struct Engine {
@@ -330,30 +328,6 @@ pub(crate) fn may_be_stored(
     let runs = runs.filter(|_| table == Table::Attempts);
     runs.is_some_and(|runs| !matches!(runs.get(key), Ok(None | Some(None))))
         || !matches!(database.get(table, key), Ok(None))
-}
-
-pub(crate) fn validate_batch(batch: &WriteBatch) -> Result<(), StoreError> {
-    let mut batch_bytes = 0;
-    for mutation in &batch.0 {
-        validate_key(&mutation.key)?;
-        batch_bytes += mutation.key.len() + mutation.value.as_ref().map_or(0, Vec::len);
-    }
-    if batch_bytes > MAX_BATCH_BYTES {
-        return Err(StoreError::Unavailable(format!(
-            "the batch has {batch_bytes} bytes; the limit is {MAX_BATCH_BYTES}"
-        )));
-    }
-    Ok(())
-}
-
-fn validate_key(key: &[u8]) -> Result<(), StoreError> {
-    if (1..=MAX_KEY_BYTES).contains(&key.len()) {
-        return Ok(());
-    }
-    Err(StoreError::Unavailable(format!(
-        "the key has {} bytes; expected 1 to {MAX_KEY_BYTES}",
-        key.len()
-    )))
 }
 
 /// A key and its value or a tombstone, from any layer.

@@ -3,9 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use splitpass_protocol::store::StoreError;
-
-use crate::database::DatabaseError;
+use splitpass_protocol::store::{StoreError, Table};
 
 /// A store could not be opened, initialized or backed up.
 #[derive(Debug, thiserror::Error)]
@@ -61,6 +59,19 @@ pub enum DiskError {
 /// Attaches a path to an I/O error.
 pub(crate) trait WithPath<T> {
     fn with_path(self, path: &Path) -> Result<T, DiskError>;
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum DatabaseError {
+    #[error("the database is corrupt: {0}")]
+    Corrupt(String),
+    /// A search for the key ends next to a corrupt row. See `Database::run_isolating`.
+    #[error("a row of {0:?} does not match its checksum")]
+    CorruptRow(Table, Vec<u8>),
+    #[error("{}", splitpass_protocol::store::StoreError::Damaged(*.0))]
+    Damaged(Table),
+    #[error(transparent)]
+    Io(#[from] io::Error),
 }
 
 impl<T> WithPath<T> for io::Result<T> {

@@ -8,9 +8,9 @@ use splitpass_protocol::store::{
     DamagedRange, LogPosition, Mutation, Row, Store, StoreError, Table, WriteBatch,
 };
 
-use crate::database::{DatabaseError, DatabaseFile};
+use crate::database::DatabaseFile;
 use crate::directory::{DATABASE_DIRECTORY, LOG_DIRECTORY, read_format_version};
-use crate::error::{DiskError, WithPath};
+use crate::error::{DatabaseError, DiskError, WithPath};
 use crate::log::replay::ReplayedLog;
 use crate::memtable::Memtable;
 

@@ -8,19 +8,19 @@ use parking_lot::{Mutex, RwLock};
 use splitpass_protocol::store::{DamagedRange, StoreOrigin, Table, WriteBatch};
 
 use crate::StoreOptions;
-use crate::database::{Database, DatabaseError, DatabaseFile, DatabaseState};
+use crate::database::{Database, DatabaseFile, DatabaseState};
 use crate::directory::{
     DATABASE_DIRECTORY, DataDirectory, LOG_DIRECTORY, STAGING_DIRECTORY, create_directory,
     remove_directory, sync_parent_directory,
 };
 use crate::engine::{Engine, Overlay, may_be_stored};
-use crate::error::{DiskError, WithPath};
+use crate::error::{DatabaseError, DiskError, WithPath};
 use crate::guard::{FileIdentity, Guard, GuardRecord, GuardStatus};
 use crate::log::format::{BLOCK_BYTES, LogReplay};
 use crate::log::queue::LogQueue;
 use crate::log::replay::ReplayedLog;
 use crate::log::segments::{Segment, SegmentPool};
-use crate::log::writer::LogWriter;
+use crate::log_writer::LogWriter;
 use crate::memtable::Memtable;
 use crate::runs::{Runs, get_filter_budget_bytes};
 

@@ -6,13 +6,13 @@ use std::path::Path;
 
 use splitpass_protocol::store::{Store, StoreError};
 
-use crate::database::{DatabaseError, DatabaseFile, DigestFile};
+use crate::database::{DatabaseFile, DigestFile};
 use crate::directory::{
     DATABASE_DIRECTORY, FORMAT_FILE, LOG_DIRECTORY, RUNS_DIRECTORY, STAGING_DIRECTORY,
     create_directory, is_complete_backup, list_entries, read_format_version, remove_directory,
     sync_directory,
 };
-use crate::error::{DiskError, WithPath};
+use crate::error::{DatabaseError, DiskError, WithPath};
 use crate::guard::Guard;
 use crate::log::replay::{ReplayedLog, list_segments};
 use crate::runs::Runs;

@@ -7,10 +7,10 @@ use std::time::{Duration, Instant};
 
 use splitpass_protocol::store::{StoreError, Table, WriteBatch};
 
-use crate::database::DatabaseError;
 use crate::database::scrub::STEP_BYTES;
 use crate::directory::check_free_space;
 use crate::engine::{Engine, POLL_INTERVAL, RETRY_INTERVAL};
+use crate::error::DatabaseError;
 use crate::log::queue::build_closed_error;
 
 /// The rate at which a scrub reads the database file.

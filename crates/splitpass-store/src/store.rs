@@ -17,8 +17,9 @@ use crate::directory::{DataDirectory, is_complete_backup, is_initializing};
 use crate::engine::Engine;
 use crate::error::{DiskError, WithPath};
 use crate::guard::{Guard, GuardRecord, GuardStatus};
-use crate::log::writer::LogWriter;
-use crate::{StoreOptions, StoreStatistics, backup, checkpoint, log, recovery, runs, scrub};
+use crate::log::pacer::CommitSchedule;
+use crate::log_writer::{LogWriter, maintain_files};
+use crate::{StoreOptions, StoreStatistics, backup, checkpoint, recovery, run_maintenance, scrub};
 
 /// A [`Store`] in a directory. Dropping it flushes the log and stops its threads.
 pub struct DiskStore {
@@ -67,9 +68,9 @@ impl DiskStore {
     ) -> Result<Self, DiskError> {
         let mut store = Self { engine: Arc::new(engine), origin, threads: Vec::new() };
         store.spawn_thread("store-log", |engine| writer.commit_groups(engine))?;
-        store.spawn_thread("store-files", log::writer::maintain_files)?;
+        store.spawn_thread("store-files", maintain_files)?;
         store.spawn_thread("store-checkpoint", checkpoint::run_checkpoints)?;
-        store.spawn_thread("store-runs", runs::maintenance::run_maintenance)?;
+        store.spawn_thread("store-runs", run_maintenance::run_maintenance)?;
         store.spawn_thread("store-scrub", scrub::run_scrubs)?;
         Ok(store)
     }
@@ -158,6 +159,13 @@ impl DiskStore {
         let thread = thread::Builder::new().name(name.to_owned()).spawn(move || run(&engine));
         self.threads.push(thread.with_path(&self.engine.options.directory)?);
         Ok(())
+    }
+}
+
+impl DiskStore {
+    /// Returns when the next group commits begin under sustained load.
+    pub fn get_commit_schedule(&self) -> CommitSchedule {
+        *self.engine.log.schedule.lock()
     }
 }
 

@@ -10,20 +10,13 @@ use std::sync::{Arc, OnceLock};
 use splitpass_protocol::store::Table;
 
 use super::DatabaseError;
-use super::pages::{NO_PAGE, PageFile, Tree, require};
+use super::pages::{Bounds, NO_PAGE, PageFile, Tree, require};
 use crate::filter::FilterBlock;
 use crate::memtable::get_key_prefix;
 
 /// By table: the bytes that remain for its branches.
 #[derive(Default)]
 pub(super) struct CacheBudget([AtomicIsize; Table::ALL.len()]);
-
-/// The keys that lead to a page are at least `lower`, and below `upper`.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) struct Bounds<'a> {
-    pub(super) lower: &'a [u8],
-    pub(super) upper: Option<&'a [u8]>,
-}
 
 /// A key, or the position just before it.
 #[derive(Clone, Copy)]

@@ -14,7 +14,7 @@ use super::walk::{Item, Walk};
 use super::{
     DatabaseError, DatabaseState, FILE_NAME, RUNS_KEY, STATE_NAME, decode_state, get_table_name,
 };
-use crate::runs::RunId;
+use crate::run_id::RunId;
 
 type Result<T> = std::result::Result<T, DatabaseError>;
 

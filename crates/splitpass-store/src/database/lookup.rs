@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use splitpass_protocol::store::Table;
 
-use super::cache::{Bounds, Branch, Child, KeyFilter, Target};
-use super::pages::{Node, PageFile};
+use super::cache::{Branch, Child, KeyFilter, Target};
+use super::pages::{Bounds, Node, PageFile};
 use super::paths::Trees;
 use super::rows::verify_value;
 use super::{Database, DatabaseError};

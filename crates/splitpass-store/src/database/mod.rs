@@ -1,6 +1,7 @@
 //! The LMDB environment that holds checkpointed rows, each with a checksum.
 
 mod cache;
+mod digest_writer;
 mod digests;
 mod file;
 mod isolation;
@@ -38,9 +39,10 @@ use self::prefetch::HitCounter;
 use self::rows::{CHECKSUM_BYTES, Rows, TableView, put_row};
 use self::stale_pages::StalePages;
 use crate::directory::{create_directory, sync_directory};
+use crate::error::DatabaseError;
 use crate::guard::FileIdentity;
 use crate::memtable::Change;
-use crate::runs::RunId;
+use crate::run_id::RunId;
 
 const FILE_NAME: &str = "data.mdb";
 /// Address space only: the file grows with its contents.
@@ -65,19 +67,6 @@ pub(crate) struct DatabaseState {
     pub(crate) checkpoint_position: u64,
     /// The rows equal a prefix of the batches only after a replay up to this position.
     pub(crate) required_position: u64,
-}
-
-#[derive(Debug, thiserror::Error)]
-pub(crate) enum DatabaseError {
-    #[error("the database is corrupt: {0}")]
-    Corrupt(String),
-    /// A search for the key ends next to a corrupt row. See [`Database::run_isolating`].
-    #[error("a row of {0:?} does not match its checksum")]
-    CorruptRow(Table, Vec<u8>),
-    #[error("{}", splitpass_protocol::store::StoreError::Damaged(*.0))]
-    Damaged(Table),
-    #[error(transparent)]
-    Io(#[from] io::Error),
 }
 
 pub(crate) struct Database {

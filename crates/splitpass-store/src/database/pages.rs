@@ -12,7 +12,6 @@ use smallvec::SmallVec;
 use splitpass_protocol::store::Table;
 use twox_hash::XxHash3_64;
 
-use super::cache::Bounds;
 use super::digests::DigestFile;
 use super::rows::verify_value;
 use super::{DatabaseError, PAGE_HEADER_BYTES};
@@ -75,6 +74,13 @@ pub(super) struct Node<'a> {
     /// From the end of the key to the end of the page.
     data: &'a [u8],
     offset: usize,
+}
+
+/// The keys that lead to a page are at least `lower`, and below `upper`.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Bounds<'a> {
+    pub(super) lower: &'a [u8],
+    pub(super) upper: Option<&'a [u8]>,
 }
 
 impl<'a> PageFile<'a> {
@@ -479,4 +485,11 @@ fn get_u16(bytes: &[u8], offset: usize) -> Result<u16> {
 
 fn get_u64(bytes: &[u8], offset: usize) -> Result<u64> {
     get_field(bytes, offset).map(u64::from_ne_bytes)
+}
+
+pub(super) fn ignore_corruption<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(DatabaseError::Corrupt(_)) => Ok(None),
+        result => result.map(Some),
+    }
 }

@@ -12,9 +12,9 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use splitpass_protocol::store::Table;
 
-use super::cache::{Bounds, Branch, CacheBudget};
+use super::cache::{Branch, CacheBudget};
 use super::digests::DigestFile;
-use super::pages::{CheckedBranch, NO_PAGE, Node, PageFile, Tree};
+use super::pages::{Bounds, CheckedBranch, NO_PAGE, Node, PageFile, Tree};
 use super::rows::{build_next_key, verify_value};
 use super::{DatabaseError, get_table_name};
 use crate::memtable::Change;

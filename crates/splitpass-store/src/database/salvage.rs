@@ -4,13 +4,14 @@ use std::path::Path;
 
 use splitpass_protocol::store::{DamagedRange, Row, Table};
 
-use super::digests::{DigestFile, ignore_corruption};
+use super::digests::DigestFile;
 use super::file::read_state_table;
+use super::pages::ignore_corruption;
 use super::rows::build_next_key;
 use super::walk::{Item, Walk};
 use super::{Database, DatabaseError, DatabaseFile, DatabaseState};
-use crate::checkpoint::URGENT_TRANSACTION_BYTES;
 use crate::directory::check_free_space;
+use crate::limits::URGENT_TRANSACTION_BYTES;
 
 /// Collects the rows and gaps of one table.
 struct TableCopy<'a> {

@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 
 use splitpass_protocol::store::Table;
 
-use super::cache::Bounds;
-use super::digests::ignore_corruption;
-use super::pages::{NO_PAGE, PageFile, require};
+use super::pages::{Bounds, NO_PAGE, PageFile, ignore_corruption, require};
 use super::rows::verify_value;
 use super::{DatabaseError, STATE_NAME, get_table_name};
 

@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_protocol::store::WriteBatch;
 
-use crate::engine::validate_batch;
+use crate::limits::validate_batch;
 
 /// The alignment of groups.
 pub const BLOCK_BYTES: usize = 4096;

@@ -5,4 +5,3 @@ pub(crate) mod pacer;
 pub(crate) mod queue;
 pub(crate) mod replay;
 pub(crate) mod segments;
-pub(crate) mod writer;

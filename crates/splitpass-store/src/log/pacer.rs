@@ -30,7 +30,7 @@ pub struct CommitSchedule {
 }
 
 /// A token bucket that gains one commit per interval.
-pub(super) struct CommitPacer {
+pub(crate) struct CommitPacer {
     min_interval: Duration,
     mean_duration: Duration,
     /// When the bucket is full again.
@@ -38,12 +38,12 @@ pub(super) struct CommitPacer {
 }
 
 impl CommitPacer {
-    pub(super) fn new(min_interval: Duration, now: Instant) -> Self {
+    pub(crate) fn new(min_interval: Duration, now: Instant) -> Self {
         Self { min_interval, mean_duration: Duration::ZERO, refill_time: now }
     }
 
     /// Records a commit that begins at `start_time`.
-    pub(super) fn record_commit(
+    pub(crate) fn record_commit(
         &mut self,
         start_time: Instant,
         is_backlogged: bool,
@@ -58,7 +58,7 @@ impl CommitPacer {
     }
 
     /// Records how long a commit took. One stall counts no more than a slow commit.
-    pub(super) fn record_duration(&mut self, duration: Duration) {
+    pub(crate) fn record_duration(&mut self, duration: Duration) {
         let duration = duration.min(BACKLOG_FACTOR * self.min_interval);
         self.mean_duration =
             (self.mean_duration * (SMOOTHING_COUNT - 1) + duration) / SMOOTHING_COUNT;

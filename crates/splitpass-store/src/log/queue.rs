@@ -39,7 +39,7 @@ pub(crate) struct LogQueue {
     writer_condition: Condvar,
     written_position: AtomicU64,
     durable_position: AtomicU64,
-    pub(super) schedule: Mutex<CommitSchedule>,
+    pub(crate) schedule: Mutex<CommitSchedule>,
 }
 
 struct State {

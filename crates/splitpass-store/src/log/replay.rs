@@ -8,7 +8,8 @@ use splitpass_protocol::store::WriteBatch;
 
 use super::format::{HEADER_BYTES, LogReplay, ReplayedSegment, read_first_position};
 use super::segments::EXTENSION;
-use crate::database::{DatabaseError, DatabaseState};
+use crate::database::DatabaseState;
+use crate::error::DatabaseError;
 
 /// What the segments of a log held.
 pub(crate) struct ReplayedLog {

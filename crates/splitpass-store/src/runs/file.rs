@@ -7,7 +7,7 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use integer_encoding::{VarInt, VarIntWriter};
@@ -16,39 +16,31 @@ use splitpass_protocol::store::split_attempts_header;
 use tempfile::NamedTempFile;
 use twox_hash::XxHash3_64;
 
-use crate::checkpoint::URGENT_TRANSACTION_BYTES;
-use crate::database::DatabaseError;
+use crate::error::DatabaseError;
 use crate::filter::{FilterBlock, KeyHash};
+use crate::limits::URGENT_TRANSACTION_BYTES;
 use crate::memtable::{Change, OwnedChange, get_key_prefix};
+use crate::run_id::RunId;
 
-pub(super) const EXTENSION: &str = "run";
 const BLOCK_BYTES: usize = 4 << 10;
 
 type Result<T> = std::result::Result<T, DatabaseError>;
 
-/// What the database stores about a run.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct RunId {
-    /// It also names the file.
-    footer_hash: u64,
-    footer_offset: u64,
-}
-
 pub(crate) struct Run {
     pub(super) id: RunId,
     file: File,
-    pub(super) footer: Footer,
+    pub(crate) footer: Footer,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct Footer {
+pub(crate) struct Footer {
     /// Random, so that two runs with equal rows have different names.
     nonce: u64,
     /// How many merges the rows have been through.
-    pub(super) level: u8,
+    pub(crate) level: u8,
     pub(super) row_count: u64,
     /// The latest expiry of a row, in milliseconds.
-    pub(super) expiry_ms: u64,
+    pub(crate) expiry_ms: u64,
     blocks: Vec<Block>,
     /// If it is empty, it excludes no key.
     pub(super) filter: Vec<FilterBlock<8>>,
@@ -78,16 +70,6 @@ struct Cursor<'a> {
     next_block_index: usize,
     block: Vec<u8>,
     offset: usize,
-}
-
-impl RunId {
-    pub(crate) fn build_path(self, directory: &Path) -> PathBuf {
-        directory.join(format!("{:016x}.{EXTENSION}", self.footer_hash))
-    }
-
-    fn build_error(self) -> DatabaseError {
-        DatabaseError::Corrupt(format!("the run {:016x} is missing or invalid", self.footer_hash))
-    }
 }
 
 impl Run {

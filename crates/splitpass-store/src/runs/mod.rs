@@ -5,7 +5,6 @@
 //! oldest may be deleted.
 
 mod file;
-pub(crate) mod maintenance;
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -13,27 +12,47 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use itertools::Itertools;
+use parking_lot::Mutex;
 use tempfile::NamedTempFile;
 
-pub(crate) use self::file::RunId;
-use self::file::{EXTENSION, Run, RunWriter};
+use self::file::{Run, RunWriter};
 use crate::StoreOptions;
-use crate::database::{Database, DatabaseError};
+use crate::database::Database;
 use crate::directory::{check_free_space, create_directory, remove_file, sync_directory};
+use crate::error::DatabaseError;
 use crate::filter::KeyHash;
 use crate::memtable::{Change, OwnedChange};
+use crate::run_id::{EXTENSION, RunId};
 
 /// With this much, 0.1% of the absent keys pass a run's filter.
-const FILTER_BYTES_PER_ROW: usize = 2;
+pub(crate) const FILTER_BYTES_PER_ROW: usize = 2;
 
-type Result<T> = std::result::Result<T, DatabaseError>;
+pub(crate) type Result<T> = std::result::Result<T, DatabaseError>;
 
 /// The runs at one moment, oldest first.
 #[derive(Clone, Default)]
-pub(crate) struct Runs(Arc<[Arc<Run>]>);
+pub(crate) struct Runs(pub(crate) Arc<[Arc<Run>]>);
 
 /// A run that no list names yet.
 pub(crate) struct NewRun(Run, NamedTempFile);
+
+#[derive(Default)]
+pub(crate) struct RunState {
+    /// Held while the list changes.
+    pub(crate) list: Mutex<ListState>,
+    /// Held while runs are merged or deleted, so that a checkpoint's new run is the only other change.
+    pub(crate) maintenance_lock: Mutex<()>,
+    /// What the node last reported, in milliseconds: its aging clock and the attempts' lifetime.
+    pub(crate) aging: Mutex<Option<(u64, u64)>>,
+}
+
+#[derive(Default)]
+pub(crate) struct ListState {
+    /// Whether a commit failed, so that the database may have another list than the overlay.
+    pub(crate) is_uncertain: bool,
+    /// The log position of the last checkpoint that added a run.
+    pub(crate) checkpoint_position: u64,
+}
 
 impl Runs {
     /// Opens the runs `ids` in `directory`, and with `is_verified` reads them whole. Returns the intact
@@ -140,17 +159,17 @@ impl Runs {
         Ok(())
     }
 
-    fn get_filter_bytes(&self) -> usize {
+    pub(crate) fn get_filter_bytes(&self) -> usize {
         self.0.iter().map(|run| run.get_filter_bytes()).sum()
     }
 
-    fn count_rows(&self) -> usize {
+    pub(crate) fn count_rows(&self) -> usize {
         self.0.iter().map(|run| run.footer.row_count as usize).sum()
     }
 
     /// Writes one run with the rows of all. If they include the store's oldest, it needs no deletions. `pause` is called
     /// after each sync.
-    fn merge_runs(
+    pub(crate) fn merge_runs(
         &self,
         directory: &Path,
         filter_bytes: usize,
@@ -178,7 +197,7 @@ pub(crate) fn get_filter_budget_bytes(options: &StoreOptions) -> usize {
 
 impl NewRun {
     /// Writes `changes`, which are sorted by key.
-    fn write(directory: &Path, changes: &[Change], filter_bytes: usize) -> Result<Self> {
+    pub(crate) fn write(directory: &Path, changes: &[Change], filter_bytes: usize) -> Result<Self> {
         create_directory(directory)?;
         let mut writer = RunWriter::create(directory, 0, filter_bytes)?;
         changes.iter().try_for_each(|change| writer.append_row(*change).map(drop))?;
@@ -190,7 +209,7 @@ impl NewRun {
         Ok(Self(run, file))
     }
 
-    fn persist_file(self, directory: &Path) -> io::Result<Arc<Run>> {
+    pub(crate) fn persist_file(self, directory: &Path) -> io::Result<Arc<Run>> {
         let Self(run, file) = self;
         file.persist(run.id.build_path(directory))?;
         sync_directory(directory).map(|()| Arc::new(run))

@@ -9,7 +9,7 @@ use rand::{RngExt, SeedableRng};
 use splitpass_protocol::store::build_attempts_header;
 
 use super::*;
-use crate::runs::maintenance::maintain_runs;
+use crate::run_maintenance::maintain_runs;
 
 const TABLE: Table = Table::Attempts;
 const LIFETIME_S: u64 = 120;

@@ -6,10 +6,9 @@ use std::{io, thread};
 
 use splitpass_protocol::store::StoreError;
 
-use super::pacer::{CommitPacer, CommitSchedule};
-use super::segments::Segment;
-use crate::DiskStore;
 use crate::engine::{Engine, POLL_INTERVAL, RETRY_INTERVAL};
+use crate::log::pacer::CommitPacer;
+use crate::log::segments::Segment;
 
 /// A larger buffer, left by a bulk write, is not kept for the next group.
 const MAX_RETAINED_BUFFER_BYTES: usize = 4 << 20;
@@ -20,13 +19,6 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct LogWriter {
     pub(crate) segment: Segment,
     pub(crate) offset: u64,
-}
-
-impl DiskStore {
-    /// Returns when the next group commits begin under sustained load.
-    pub fn get_commit_schedule(&self) -> CommitSchedule {
-        *self.engine.log.schedule.lock()
-    }
 }
 
 impl LogWriter {

@@ -5,12 +5,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
 use splitpass_protocol::store::{StoreError, Table, split_attempts_header};
 
-use super::{FILTER_BYTES_PER_ROW, NewRun, Result, Runs, get_filter_budget_bytes};
 use crate::engine::Engine;
 use crate::memtable::{Change, Memtable};
+use crate::runs::{FILTER_BYTES_PER_ROW, NewRun, Result, Runs, get_filter_budget_bytes};
 
 /// A checkpoint with this many rows of attempts is part of a flood: 1,000 a second.
 const FLOOD_ROW_COUNT: usize = 30_000;
@@ -22,24 +21,6 @@ const BUCKET_COUNT: u64 = 20;
 const MERGE_WIDTH: usize = 8;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(30);
-
-#[derive(Default)]
-pub(crate) struct RunState {
-    /// Held while the list changes.
-    list: Mutex<ListState>,
-    /// Held while runs are merged or deleted, so that a checkpoint's new run is the only other change.
-    maintenance_lock: Mutex<()>,
-    /// What the node last reported, in milliseconds: its aging clock and the attempts' lifetime.
-    pub(crate) aging: Mutex<Option<(u64, u64)>>,
-}
-
-#[derive(Default)]
-struct ListState {
-    /// Whether a commit failed, so that the database may have another list than the overlay.
-    is_uncertain: bool,
-    /// The log position of the last checkpoint that added a run.
-    checkpoint_position: u64,
-}
 
 /// Divides the attempts of `frozen` into those for LMDB and those for a new run.
 pub(crate) fn divide_attempts<'a>(
