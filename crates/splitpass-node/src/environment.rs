@@ -7,7 +7,7 @@ use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::{OperatorIndex, Timestamp};
 
-use super::{PeerRequestClass, TableScale};
+use super::TableScale;
 
 /// The largest encoded request or response between nodes.
 pub const MAX_PEER_MESSAGE_BYTES: usize = 8 << 20;
@@ -104,6 +104,19 @@ pub struct NetworkError(pub String);
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("cannot write the audit log: {0}")]
 pub struct AuditError(pub String);
+
+/// How a transport should schedule a [`crate::PeerRequest`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PeerRequestClass {
+    /// A client's start request, which is abandoned when the client disconnects.
+    ForwardedStart,
+    /// A short request that a login, a write or a heartbeat waits for.
+    Interactive,
+    /// A background transfer, which may be large.
+    Bulk,
+    /// As `Bulk`, for one of many pages of records, which the other requests must not wait behind.
+    Download,
+}
 
 /// The cause names a path, which clients must not learn.
 impl From<AuditError> for Refusal {

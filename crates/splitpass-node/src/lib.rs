@@ -56,9 +56,10 @@ use splitpass_protocol::{NodeId, OperatorIndex};
 
 pub use self::environment::{
     AuditError, Environment, MAX_PEER_MESSAGE_BYTES, MIN_SLICE_RECORD_COUNT, NetworkError,
+    PeerRequestClass,
 };
 pub use self::pacer::yield_to_scheduler;
-pub use self::peer::{PeerError, PeerRequest, PeerRequestClass};
+pub use self::peer::{PeerError, PeerRequest};
 pub use self::pipeline::{Ingress, Job, Responder};
 pub use self::stored_state::check_stored_state;
 pub use self::table_scale::TableScale;

@@ -11,6 +11,7 @@ use splitpass_protocol::{OperatorIndex, Partition};
 
 pub(crate) use super::paxos::{PeerRequest as WriteRequest, PeerResponse as WriteResponse};
 use super::{Hop, NetworkError, Node, login, ownership, paxos, repair, shares, takeover};
+use crate::environment::PeerRequestClass;
 
 /// A request from another node. The response is a `Result` of the named type and [`Refusal`].
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -31,19 +32,6 @@ pub enum PeerRequest {
     ForwardToHolder(Box<Request>),
     /// Answered by [`shares::PeerResponse`].
     Shares(shares::PeerRequest),
-}
-
-/// How a transport should schedule a [`PeerRequest`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum PeerRequestClass {
-    /// A client's start request, which is abandoned when the client disconnects.
-    ForwardedStart,
-    /// A short request that a login, a write or a heartbeat waits for.
-    Interactive,
-    /// A background transfer, which may be large.
-    Bulk,
-    /// As `Bulk`, for one of many pages of records, which the other requests must not wait behind.
-    Download,
 }
 
 impl PeerRequest {

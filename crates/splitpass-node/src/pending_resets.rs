@@ -32,7 +32,7 @@ pub(super) struct PendingResets {
 
 /// The part of an account's state that a pending write replaces, which ends its precedence.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Precedence {
+pub(crate) enum Precedence {
     /// A reset by this recovery key, or by an approval, over writes by password.
     RecoveryKey([u8; 32]),
     /// The provider's write after this many, over writes by password or recovery code.

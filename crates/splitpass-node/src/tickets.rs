@@ -16,7 +16,6 @@ use splitpass_protocol::ticket::{Action, TicketError, TicketProof};
 use splitpass_protocol::{AccountId, Timestamp};
 
 pub(crate) use self::caps::{Caps, ExportedTicket};
-pub(crate) use self::voiding::is_future_dated;
 use crate::Node;
 use crate::records::LoginRecord;
 
@@ -133,4 +132,9 @@ impl WriteTerms {
         let request_time = (!is_refresh).then(|| self.expiry - AUTHORIZATION_LIFETIME);
         request_time.max(ticket.map(|ticket| ticket.claims.issued_at))
     }
+}
+
+/// Returns whether no difference between trusted clocks explains a write at `write_time`.
+pub(crate) fn is_future_dated(node: &Node, write_time: Timestamp) -> bool {
+    write_time > node.get_time() + node.get_cluster().get_settings().get_context_lifetime()
 }

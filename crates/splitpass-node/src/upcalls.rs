@@ -7,23 +7,20 @@ use splitpass_protocol::store::StoreError;
 
 use crate::Node;
 use crate::records::Record;
-// `ownership`: a rollback voids what takeovers have stored, and an update of `cluster.json` is audited.
-pub(crate) use crate::{
-    records::{AuditEvent, StagedEvent},
-    repair::read_feeds,
-    stored_state::record_owner,
-    takeover::claimants::record_lost_links,
-    takeover::lost_votes::delete_proof,
-    takeover::new_cluster::{delete_declaration, is_declared_new},
-    takeover::succession::{get_claim_epoch, remove_predecessor},
-};
-// `paxos`: a reset approval has copies at the peers, for a takeover.
+pub(crate) use crate::records::{AuditEvent, StagedEvent};
+pub(crate) use crate::repair::read_feeds;
+pub(crate) use crate::stored_state::record_owner;
+pub(crate) use crate::takeover::claimants::record_lost_links;
+pub(crate) use crate::takeover::lost_votes::{check_vote, delete_proof};
+pub(crate) use crate::takeover::new_cluster::{delete_declaration, is_declared_new};
 pub(crate) use crate::takeover::{
-    ApprovalCopy, ExportedApproval, fetch_pending_approvals, has_pending_approvals,
-    send_approval_copy,
+    ApprovalCopy, ExportedApproval, advance_approval_copies, fetch_pending_approvals,
+    get_claim_epoch, has_pending_approvals, remove_predecessor, send_approval_copy,
 };
+
+// `ownership`: a rollback voids what takeovers have stored, and an update of `cluster.json` is audited.
+// `paxos`: a reset approval has copies at the peers, for a takeover.
 // `records`: these add their rows to the batch of an adoption.
-pub(crate) use crate::takeover::{advance_approval_copies, lost_votes::check_vote};
 
 /// For `records` and `repair`: the account's instances before `next_instance` are decided.
 pub(crate) fn report_decision(node: &Node, next_instance: Instance) {

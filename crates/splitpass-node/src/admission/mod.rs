@@ -6,6 +6,7 @@
 
 mod config;
 mod queue;
+mod rank;
 mod rate_table;
 mod source_limits;
 #[cfg(test)]
@@ -29,8 +30,9 @@ use splitpass_protocol::{NodeId, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 use subtle::ConstantTimeEq;
 
 pub use self::config::{RateLimitConfig, require_nonzero};
-pub use self::queue::{BATCH_LENGTH, Counts, Level, Load, REQUEST_LIFETIME, Rank};
+pub use self::queue::{BATCH_LENGTH, Counts, Load, REQUEST_LIFETIME};
 use self::queue::{CUTOFF_DEMAND, Outcome, PASS_BATCH_COUNT, Queue};
+pub use self::rank::{Level, Rank};
 pub use self::rate_table::RateTable;
 use self::rate_table::RecentHashes;
 use self::source_limits::SourceLimits;

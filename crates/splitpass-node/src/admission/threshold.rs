@@ -3,7 +3,7 @@
 //! Hashes are uniform, so the arrival rates of the levels give the demand that precedes each rank.
 //! Operators of equal capacity find the same threshold, and thus serve the same logins.
 
-use super::queue::{Level, Rank};
+use super::rank::{Level, Rank};
 
 /// Each interval contributes this share to the averages.
 const AVERAGE_WEIGHT: f64 = 0.25;
@@ -122,7 +122,8 @@ mod tests {
     use rand::rngs::StdRng;
     use rand::{RngExt as _, SeedableRng as _};
 
-    use super::super::queue::{Level, Outcome, Queue, Rank};
+    use super::super::queue::{Outcome, Queue};
+    use super::super::rank::{Level, Rank};
 
     /// Runs a starved worker, which takes 32 jobs every 100 ms, for 10 s. The interval between arrivals
     /// changes after 5 s. Returns the hashes that it serves, and how many it sheds, from 7 s on.

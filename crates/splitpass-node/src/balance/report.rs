@@ -11,7 +11,7 @@ use super::{LoadHistory, LoadSample};
 use crate::Node;
 use crate::ownership::PartitionRange;
 use crate::ownership::partitions::iter_partitions;
-use crate::takeover::succession;
+use crate::takeover::get_previous_owner;
 
 /// A slow node may miss a few heartbeats.
 const MAX_SIBLING_SILENCE: Duration = Duration::from_secs(20);
@@ -81,7 +81,7 @@ impl Node {
         let served = self.list_served_partitions().into_iter().map(|partition| (partition, ()));
         let awaited = iter_partitions(&cluster)
             .filter(|it| self.is_assigned(&cluster, *it) && !self.is_serving(*it))
-            .map(|it| (it, succession::get_previous_owner(self, &cluster, it)))
+            .map(|it| (it, get_previous_owner(self, &cluster, it)))
             .filter(|(_, previous_owner)| *previous_owner != self.id);
         let awaited_ranges: Vec<_> = (PartitionRange::coalesce(awaited).into_iter())
             .map(|(PartitionRange { first, last }, node)| ShardRange { first, last, node })

@@ -1,6 +1,7 @@
 //! The durable sliding log of one account's unconfirmed attempts.
 
 mod entry;
+mod expiries;
 mod limits;
 mod row;
 
@@ -12,11 +13,12 @@ use splitpass_protocol::store::{LogPosition, Mutation, StoreError, Table, WriteB
 use splitpass_protocol::{AccountId, AttemptId};
 
 use self::entry::UNCONFIRMABLE_BIT;
+pub(crate) use self::entry::classify_entry;
 pub(super) use self::entry::{Entry, EntryClass, EntryKey};
+pub(crate) use self::expiries::Expiries;
 pub(super) use self::limits::{Access, Class, Limits, Usage};
 use self::row::Row;
 use super::evaluations::{CredentialId, Evaluations, UnprovedEvaluation};
-use super::gauges::Expiries;
 use super::proof::Proof;
 use crate::Node;
 

@@ -11,12 +11,11 @@ use futures::FutureExt as _;
 use futures::future::BoxFuture;
 use splitpass_crypto::{StartJob, StartOutput, Zeroizing, evaluate_batch};
 use splitpass_protocol::AccountId;
-use splitpass_protocol::cluster::{Cluster, OperatorKeys};
 use splitpass_protocol::message::{FinishRequest, Refusal, Response, StartRequest, StartResponse};
 use splitpass_protocol::statement::Statement;
 use splitpass_protocol::store::{LogPosition, StoreError};
 
-use super::attempts::Limits;
+use super::context::Context;
 use super::finish::{ProvedLogin, SignedStatement};
 use super::sign_statements;
 use super::start::{RecordedAttempt, Seeds, Start, Step, Wait};
@@ -36,14 +35,6 @@ pub(crate) enum Round {
 /// Completes when some results may leave the node, each with the tag of its request. Dropping it
 /// undoes the starts among them.
 pub(crate) type PendingResults<T> = BoxFuture<'static, Vec<(T, Result<Response, Refusal>)>>;
-
-/// What the requests of one batch share.
-pub(super) struct Context {
-    pub node: Arc<Node>,
-    pub cluster: Arc<Cluster>,
-    pub keys: Arc<OperatorKeys>,
-    pub limits: Limits,
-}
 
 /// The requests that have been decided. `T` is the caller's tag.
 struct Batch<T> {
@@ -107,19 +98,6 @@ async fn join_results<T>(results: Vec<PendingResults<T>>) -> Vec<(T, Result<Resp
 impl Round {
     pub(crate) fn is_start_of(&self, account: &AccountId) -> bool {
         matches!(self, Self::Start { request, .. } if request.account == *account)
-    }
-}
-
-impl Context {
-    fn new(node: &Arc<Node>) -> Arc<Self> {
-        let cluster = node.get_cluster();
-        let limits = Limits::new(cluster.get_settings());
-        Arc::new(Self { node: Arc::clone(node), cluster, keys: node.get_keys(), limits })
-    }
-
-    fn count_start(&self, result: Result<StartResponse, Refusal>) -> Result<Response, Refusal> {
-        self.node.login.counters.count_start(&result);
-        result.map(|response| Response::Start(Box::new(response)))
     }
 }
 

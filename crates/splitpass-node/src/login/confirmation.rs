@@ -8,9 +8,8 @@ use splitpass_protocol::store::StoreError;
 use splitpass_protocol::{AccountId, AttemptId};
 
 use super::attempts::{AttemptLog, EntryKey, Limits};
+use super::check_schedule::{MAX_CHECKS_PER_REQUEST, schedule_check};
 use super::evaluations::CredentialId;
-use super::password_proof::check_count;
-use super::peer_check::{self, MAX_CHECKS_PER_REQUEST};
 use super::{admission, sign_statements};
 use crate::ownership::loss_epoch::SigningContext;
 use crate::pacer::yield_to_scheduler;
@@ -124,13 +123,13 @@ pub(super) fn apply_locked(
         if log.apply_proof(attempt, credential, is_removed, limits) {
             log.store(node, account)?;
             if log.iter_residual().any(|it| it.attempt == *attempt) {
-                peer_check::schedule(node, *confirmation);
+                schedule_check(node, *confirmation);
             }
         }
         admission::release_locked(node, account, attempt, &log, limits);
         Ok(())
     };
-    remove_entries().inspect_err(|_| peer_check::schedule(node, *confirmation))
+    remove_entries().inspect_err(|_| schedule_check(node, *confirmation))
 }
 
 /// Signs each of a peer's `confirmations` for which this node has seen proof of the password.
@@ -165,4 +164,12 @@ pub(super) async fn sign_confirmations(
         yield_to_scheduler().await;
     }
     Ok(signatures)
+}
+
+pub(super) fn check_count(count: usize, max_count: usize) -> Result<(), Refusal> {
+    (count <= max_count).then_some(()).ok_or_else(|| {
+        Refusal::InvalidRequest(format!(
+            "the request has {count} attempts; the maximum is {max_count}"
+        ))
+    })
 }

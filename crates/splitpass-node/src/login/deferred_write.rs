@@ -12,7 +12,7 @@ use splitpass_protocol::message::{
 };
 
 use super::credential;
-use super::finish::Handshake;
+use super::handshake::Handshake;
 use crate::Node;
 use crate::records::signatures::sign_statement;
 

@@ -10,14 +10,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use splitpass_protocol::AccountId;
 
-use super::attempts::{AttemptLog, Entry, Limits};
+use super::attempts::{AttemptLog, Expiries, Limits};
 
 #[derive(Default)]
 pub(super) struct AttemptGauges(Mutex<Counts>);
-
-/// When the entries of one log expire, in whole seconds on the aging clock, latest first.
-#[derive(Debug, Default)]
-pub(super) struct Expiries(Vec<u64>);
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Totals {
@@ -80,14 +76,6 @@ impl AttemptGauges {
         (totals.map(|histogram| histogram.sum_unexpired(aging_time)))
             .max_by_key(|totals| totals.attempt_count)
             .unwrap_or_default()
-    }
-}
-
-impl Expiries {
-    pub(super) fn new(entries: &[Entry]) -> Self {
-        let mut seconds: Vec<_> = entries.iter().map(|it| it.get_expiry().as_secs()).collect();
-        seconds.sort_unstable_by(|first, second| second.cmp(first));
-        Self(seconds)
     }
 }
 

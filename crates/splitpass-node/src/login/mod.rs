@@ -6,12 +6,15 @@
 mod admission;
 mod attempts;
 mod batch;
+mod check_schedule;
 mod confirmation;
+mod context;
 mod credential;
 mod deferred_write;
 mod evaluations;
 mod finish;
 mod gauges;
+mod handshake;
 mod password_proof;
 mod peer_check;
 mod proof;
@@ -38,10 +41,12 @@ use splitpass_protocol::{AttemptId, HandshakeId, OperatorIndex};
 
 pub(super) use self::admission::release;
 pub(super) use self::batch::{Round, serve_round, serve_rounds};
+use self::check_schedule::{MAX_CHECKS_PER_REQUEST, Schedule};
 pub(super) use self::confirmation::confirm;
 pub use self::credential::{build_evaluation_context, compute_version_tag};
 pub(super) use self::deferred_write::authorize_value;
 pub use self::evaluations::CredentialId;
+use self::handshake::Handshake;
 pub(super) use self::password_proof::prove_attempts;
 pub use self::report::{AttemptReport, AttemptSummary, Capacity};
 pub(super) use self::session::check_sessions;
@@ -86,12 +91,12 @@ pub enum PeerResponse {
 pub(super) struct State {
     priority_key: PriorityKey,
     admission: admission::Queues,
-    handshakes: ExpiringMap<HandshakeId, Box<finish::Handshake>>,
+    handshakes: ExpiringMap<HandshakeId, Box<Handshake>>,
     deferred_writes: ExpiringMap<HandshakeId, Box<deferred_write::DeferredWrite>>,
     confirmed: ExpiringMap<AttemptId, confirmation::ConfirmedAttempt>,
     signatures: ExpiringMap<AttemptId, ClientSignature>,
     retention: retention::Retention,
-    checks: peer_check::Schedule,
+    checks: Schedule,
     refresh_limiter: refresh::RefreshLimiter,
     counters: statistics::Counters,
 }
@@ -109,7 +114,7 @@ impl State {
             confirmed: ExpiringMap::new(scale.scale_capacity(MAX_CONFIRMED_COUNT)),
             signatures: ExpiringMap::new(scale.scale_capacity(MAX_SIGNATURE_COUNT)),
             retention: retention::Retention::new(scale),
-            checks: peer_check::Schedule::new(scale),
+            checks: Schedule::new(scale),
             refresh_limiter: refresh::RefreshLimiter::default(),
             counters: statistics::Counters::default(),
         })
@@ -182,9 +187,7 @@ fn sign_statements<'a, S: Signable + 'a>(
 }
 
 fn read_answers<T: BorshDeserialize>(reader: &mut impl std::io::Read) -> std::io::Result<Vec<T>> {
-    splitpass_protocol::encoding::read_bounded_vec::<{ peer_check::MAX_CHECKS_PER_REQUEST }, T>(
-        reader,
-    )
+    splitpass_protocol::encoding::read_bounded_vec::<{ MAX_CHECKS_PER_REQUEST }, T>(reader)
 }
 
 #[cfg(test)]

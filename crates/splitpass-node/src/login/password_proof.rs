@@ -11,7 +11,8 @@ use splitpass_protocol::store::StoreError;
 use splitpass_protocol::{AccountId, AttemptId};
 
 use super::attempts::{AttemptLog, Limits};
-use super::peer_check::MAX_CHECKS_PER_REQUEST;
+use super::check_schedule::MAX_CHECKS_PER_REQUEST;
+use super::confirmation::check_count;
 use super::{admission, confirmation, credential};
 use crate::Node;
 use crate::records::LoginRecord;
@@ -103,12 +104,4 @@ fn is_signed(
                 .record
         });
     opaque_record.verify(&build_password_proof_input(attempt), signature).is_ok()
-}
-
-pub(super) fn check_count(count: usize, max_count: usize) -> Result<(), Refusal> {
-    (count <= max_count).then_some(()).ok_or_else(|| {
-        Refusal::InvalidRequest(format!(
-            "the request has {count} attempts; the maximum is {max_count}"
-        ))
-    })
 }

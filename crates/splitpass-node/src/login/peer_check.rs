@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use futures::FutureExt as _;
 use futures::future::{join, join_all};
-use parking_lot::Mutex;
 use splitpass_crypto::ClientSignature;
 use splitpass_protocol::cluster::{Cluster, KeyPolicy};
 use splitpass_protocol::statement::{Confirmation, OperatorSignature};
@@ -15,19 +14,14 @@ use splitpass_protocol::store::StoreError;
 use splitpass_protocol::{AttemptId, OPERATOR_COUNT, OperatorIndex, THRESHOLD};
 
 use super::attempts::{AttemptLog, Entry, EntryKey, Limits};
+use super::check_schedule::{Check, FIRST_DELAY};
 use super::evaluations::CredentialId;
 use super::{PeerRequest, PeerResponse, confirmation, password_proof};
 use crate::pacer::{Pacer, QUORUM_COST, ROW_COST, TABLE_COST};
-use crate::{Node, PeerError, TableScale};
+use crate::{Node, PeerError};
 
-/// The most attempts in one request.
-pub(super) const MAX_CHECKS_PER_REQUEST: usize = 1024;
 /// The most requests to one peer node that a round has in progress.
 const MAX_BATCH_COUNT: usize = 8;
-/// The most scheduled checks, at about 150 bytes each. The one that is due last is dropped.
-const MAX_SCHEDULED_COUNT: usize = 1 << 17;
-/// The time from an answer to the first check of its unfinished handshake.
-const FIRST_DELAY: Duration = Duration::from_secs(1);
 /// The longest delay after peers did not know an attempt. They remember one for twice as long.
 const MAX_DELAY: Duration = Duration::from_secs(30);
 /// The delay after too few peers answered.
@@ -37,21 +31,6 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(250);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// The cost of scheduling one check.
 const CHECK_COST: usize = 4 * TABLE_COST;
-
-/// The scheduled checks, by due time and attempt.
-pub(super) struct Schedule {
-    checks: Mutex<BTreeMap<(Duration, AttemptId, u64), Check>>,
-    capacity: usize,
-}
-
-#[derive(Clone, Copy)]
-struct Check {
-    confirmation: Confirmation,
-    delay: Duration,
-    /// When an unfinished handshake was first checked. Until a proof arrives, its attempt has an entry
-    /// of known age, so the log need not be read. A flood's attempts are checked five times each.
-    first_time: Option<Duration>,
-}
 
 /// One round's state for one attempt that is still in the log, or has a reservation.
 struct PeerQuery {
@@ -74,42 +53,6 @@ enum Holding {
     Residual,
     /// Only a reservation.
     Reservation,
-}
-
-impl Schedule {
-    pub(super) fn new(scale: TableScale) -> Self {
-        Self { checks: Mutex::default(), capacity: scale.scale_capacity(MAX_SCHEDULED_COUNT) }
-    }
-
-    pub(super) fn is_half_full(&self) -> bool {
-        self.count_checks() > self.capacity / 2
-    }
-
-    pub(super) fn count_checks(&self) -> usize {
-        self.checks.lock().len()
-    }
-
-    fn insert(&self, due_time: Duration, check: Check) {
-        let mut checks = self.checks.lock();
-        checks.insert((due_time, check.confirmation.attempt, check.confirmation.version), check);
-        if checks.len() > self.capacity {
-            checks.pop_last();
-        }
-    }
-
-    fn take_due(&self, now: Duration) -> Vec<Check> {
-        let mut checks = self.checks.lock();
-        let take_first = || {
-            checks.first_entry().filter(|first| first.key().0 <= now).map(|first| first.remove())
-        };
-        std::iter::from_fn(take_first).take(MAX_CHECKS_PER_REQUEST).collect()
-    }
-}
-
-/// Schedules a check of an entry or a reservation that has no handshake at this node.
-pub(super) fn schedule(node: &Node, confirmation: Confirmation) {
-    let check = Check { confirmation, delay: FIRST_DELAY, first_time: None };
-    node.login.checks.insert(node.environment.get_monotonic_time(), check);
 }
 
 /// Checks unfinished handshakes and scheduled entries, and expires handshakes after their check.

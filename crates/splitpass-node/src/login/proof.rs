@@ -7,15 +7,11 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_crypto::{FakeCredential, PublicSigningKey, Signature, VerifyingKey};
-use splitpass_protocol::cluster::Cluster;
 use splitpass_protocol::context::build_owner_proof_input;
 use splitpass_protocol::message::{OwnerProof, StartRequest};
-use splitpass_protocol::ticket::Action;
 use splitpass_protocol::{AttemptId, Timestamp};
 
-use super::attempts::{Class, EntryClass};
 use crate::records::LoginRecord;
-use crate::tickets::is_signed_by;
 
 /// Whether any request for an attempt had a valid owner proof.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -23,36 +19,6 @@ pub(super) enum Proof {
     Absent,
     Unverified { public_key: PublicSigningKey, signature: Signature, timestamp: Timestamp },
     Valid,
-}
-
-/// Returns the class of the entry for `request`, which this operator has admitted to `class`.
-///
-/// The guess's other operators saw the same ticket, but may have had other settings, clocks and
-/// suspensions. Settings without tickets also have a larger open part.
-pub(super) fn classify_entry(
-    cluster: &Cluster,
-    request: &StartRequest,
-    attempt: &AttemptId,
-    class: Class,
-) -> EntryClass {
-    let document = cluster.get_document();
-    if class != Class::Open || !document.iter_settings().all(|it| it.has_action(Action::Admit)) {
-        return class.into();
-    }
-    if let Some(OwnerProof::Ticket(ticket)) = &request.owner_proof {
-        let (claims, input) = (&ticket.claims, build_owner_proof_input(attempt, request.timestamp));
-        let ticket_input = claims.build_signing_input(cluster.get_id(), &request.account);
-        if claims.action == Action::Admit
-            && document
-                .iter_settings()
-                .any(|it| it.get_actions(&claims.registrar).contains(&Action::Admit))
-            && is_signed_by(&claims.registrar, &ticket_input, &ticket.registrar_signature)
-            && is_signed_by(&claims.holder, &input, &ticket.holder_signature)
-        {
-            return EntryClass::Open;
-        }
-    }
-    EntryClass::Ticketless(document.settings_updates.len() as u32)
 }
 
 impl Proof {

@@ -12,31 +12,22 @@ use splitpass_protocol::message::{
 };
 use splitpass_protocol::store::{LogPosition, StoreError};
 use splitpass_protocol::ticket::Action;
-use splitpass_protocol::{AttemptId, Epochs, HandshakeId, Timestamp};
+use splitpass_protocol::{AttemptId, Epochs, HandshakeId};
 
 use super::admission::{self, Admission, AdmissionRequest};
-use super::attempts::{Access, AttemptLog, Class, Entry, EntryClass, EntryKey, Limits};
-use super::batch::Context;
+use super::attempts::{Access, AttemptLog, Class, Entry, EntryClass, EntryKey, classify_entry};
+use super::check_schedule::schedule_check;
+use super::context::{Context, check_freshness};
 use super::credential::EvaluationInput;
 use super::evaluations::CredentialId;
-use super::finish::{AccountFields, Handshake};
-use super::proof::{Proof, classify_entry};
+use super::handshake::{AccountFields, Handshake};
+use super::proof::Proof;
 use super::{confirmation, credential, refresh};
 use crate::records::LoginRecord;
-use crate::{Node, records, repair, tickets};
+use crate::{records, repair, tickets};
 
 /// How long a start waits for capacity before it is refused as busy.
 const MAX_WAIT: Duration = Duration::from_millis(500);
-
-/// Fails unless the node trusts its time and `timestamp` is within one context lifetime of it.
-pub(super) fn check_freshness(
-    node: &Node,
-    timestamp: Timestamp,
-    limits: &Limits,
-) -> Result<(), Refusal> {
-    let is_fresh = node.get_trusted_time()?.abs_diff(timestamp) <= limits.context_lifetime;
-    is_fresh.then_some(()).ok_or(Refusal::ClockSkew)
-}
 
 /// One start in progress. Dropping it undoes what no answer depends on.
 pub(super) struct Start {
@@ -407,7 +398,7 @@ impl Start {
                 None if self.may_wait => {
                     for attempt in queue.take_unchecked() {
                         let key = EntryKey { attempt, version: record.version };
-                        super::peer_check::schedule(node, key.to_confirmation(*account));
+                        schedule_check(node, key.to_confirmation(*account));
                     }
                     if is_claim && !is_full {
                         queue.add_claim(&admission_request, now);
@@ -519,7 +510,7 @@ impl Start {
             let entry = (!is_confirmed).then(|| log.record(key, class, proof, expiry, is_covered));
             log.get_evaluations_mut().record(key.attempt, credential, expiry);
             if is_confirmed {
-                super::peer_check::schedule(node, key.to_confirmation(*account));
+                schedule_check(node, key.to_confirmation(*account));
             }
             (log.store(node, account)?, entry.map_or(Progress::NothingToUndo, Progress::Recorded))
         } else {
@@ -554,7 +545,7 @@ impl Drop for Start {
             Progress::HoldsCapacity => drop(admission::release(node, account, self.attempt)),
             Progress::Recorded(entry) => {
                 if self.roll_back(entry) != Ok(true) {
-                    super::peer_check::schedule(node, entry.key.to_confirmation(account));
+                    schedule_check(node, entry.key.to_confirmation(account));
                 }
             }
         }

@@ -9,7 +9,7 @@ use splitpass_protocol::AccountId;
 use splitpass_protocol::store::StoreError;
 
 use super::attempts::{AttemptLog, EntryKey, Limits};
-use super::peer_check;
+use super::check_schedule::schedule_check;
 use super::{retention, transfer};
 use crate::Node;
 use crate::pacer::{Pacer, ROW_COST};
@@ -42,7 +42,7 @@ async fn check_stored_entries(node: &Node) {
             let residual =
                 log.iter_residual().map(|it| EntryKey { attempt: it.attempt, version: 0 });
             for key in log.get_entries().iter().map(|entry| entry.key).chain(residual) {
-                peer_check::schedule(node, key.to_confirmation(*account));
+                schedule_check(node, key.to_confirmation(*account));
             }
         }
         let Some((account, _)) = page.last() else { return };

@@ -10,8 +10,9 @@ use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::StoreError;
 
 use super::attempts::{AttemptLog, Class, EntryClass, EntryKey, Limits};
+use super::check_schedule::schedule_check;
+use super::confirmation;
 use super::proof::Proof;
-use super::{confirmation, peer_check};
 use crate::Node;
 
 /// An import keeps at most this many times L entries per account, for the highest L that the cluster
@@ -127,7 +128,7 @@ fn import_batch(node: &Node, rows: impl Iterator<Item = ExportedAttempts>) -> Re
     }
     AttemptLog::store_all(node, changed_logs)?;
     // A check that finds no entry is dropped.
-    checks.into_iter().for_each(|confirmation| peer_check::schedule(node, confirmation));
+    checks.into_iter().for_each(|confirmation| schedule_check(node, confirmation));
     Ok(())
 }
 

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::{OperatorIndex, Timestamp};
 
-use super::heartbeat::HEARTBEAT_TIMEOUT;
+use super::messages::HEARTBEAT_TIMEOUT;
 use super::{PeerRequest, PeerResponse, call};
 use crate::Node;
 

@@ -14,6 +14,7 @@ use splitpass_protocol::subsets::OperatorSet;
 use splitpass_protocol::{NodeId, OPERATOR_COUNT, OperatorIndex, Partition, THRESHOLD};
 
 use super::clock::{ClockSample, is_step, measure_wall_offset};
+use super::messages::HEARTBEAT_TIMEOUT;
 use super::partitions::{DataState, iter_partitions};
 use super::{
     HeartbeatRequest, HeartbeatResponse, PartitionRange, PeerRequest, PeerResponse, SignedClaim,
@@ -23,8 +24,6 @@ use crate::{Node, upcalls};
 
 /// The pause between two rounds of heartbeats.
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
-/// Also the longest that an unreachable peer delays a starting node.
-pub(super) const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A client's default timeout. A login would have waited for a shorter silence to end.
 const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(10);
 

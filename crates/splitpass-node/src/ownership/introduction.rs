@@ -5,13 +5,15 @@
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::cluster::{Cluster, ClusterError, NodeAddress, OperatorChange};
 
-use super::membership::EXCHANGE_TIMEOUT;
 use super::{PeerRequest, PeerResponse, call};
 use crate::{Node, PeerError};
+
+pub(super) const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Introduction {

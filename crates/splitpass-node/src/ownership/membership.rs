@@ -13,13 +13,13 @@ use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::{Store, StoreError, Table, WriteBatch};
 use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
 
+use super::introduction::EXCHANGE_TIMEOUT;
 use super::{PeerRequest, PeerResponse, call, introduction};
 use crate::peer::build_variant_error;
 use crate::upcalls::{AuditEvent, StagedEvent};
 use crate::{Node, PeerError};
 
 const CLUSTER_KEY: &[u8] = b"recovery/cluster";
-pub(super) const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(2);
 /// No size limit ends another operator's placements, and each costs an exchange with every peer.
 const MIN_PLACEMENT_INTERVAL: Duration = Duration::from_secs(1);
 

@@ -1,11 +1,16 @@
 //! The requests and responses of heartbeats.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_crypto::{Digest, Signature};
 use splitpass_protocol::cluster::{ClusterDocument, EntryVersion, OperatorUpdate, SignedUpdate};
 use splitpass_protocol::{NodeId, OPERATOR_COUNT, Partition, THRESHOLD, Timestamp};
 
 use super::{ClockReport, PartitionRange, SignedClaim, SignedPosition, SteadyClock};
+
+/// Also the longest that an unreachable peer delays a starting node.
+pub(super) const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// Each operator's claim with the highest epoch for one partition, or `None` for epoch 0.
 pub type PartitionClaims = [Option<SignedClaim>; OPERATOR_COUNT];

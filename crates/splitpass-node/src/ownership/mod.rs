@@ -11,6 +11,7 @@ pub(crate) mod membership;
 mod messages;
 pub(crate) mod partitions;
 pub(crate) mod position;
+mod signed_position;
 mod suspension;
 mod time_ranges;
 
@@ -27,7 +28,7 @@ pub use self::messages::{
     HeartbeatRequest, HeartbeatResponse, PartitionClaims, PeerRequest, PeerResponse, SourceRule,
 };
 pub use self::partitions::{LOSS_CONSENT_LIFETIME, initialize_store};
-pub use self::position::{Position, RunId, SignedPosition};
+pub use self::signed_position::{Position, RunId, SignedPosition};
 use crate::peer::build_variant_error;
 use crate::{Node, NodeParameters, PeerError};
 

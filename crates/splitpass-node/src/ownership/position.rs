@@ -10,55 +10,19 @@ use parking_lot::Mutex;
 use splitpass_crypto::Signature;
 use splitpass_protocol::cluster::KeyPolicy;
 use splitpass_protocol::message::Refusal;
-use splitpass_protocol::statement::OperatorSignature;
 use splitpass_protocol::store::{LogPosition, Store, StoreError, Table, WriteBatch};
-use splitpass_protocol::{NodeId, OperatorIndex, Timestamp, implement_signable};
+use splitpass_protocol::{NodeId, OperatorIndex, Timestamp};
 
 use super::PartitionRange;
 use super::clock::{CLOCK_KEY, CLOCK_STORE_INTERVAL, LAST_JUMP_KEY};
 use super::partitions::{DataState, iter_partitions};
+use super::signed_position::{Position, RunId, SignedPosition};
 use super::time_ranges::TIME_RANGES_KEY;
 use crate::{Environment, Node, NodeParameters, upcalls};
 
 const RUNS_KEY: &[u8] = b"recovery/runs";
 /// How many runs the [`RunLog`] holds. Each earlier one has an [`ArchivedRun`].
 const MAX_RUN_COUNT: usize = 256;
-
-/// A node's statement that its store durably held a prefix of its log.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Position {
-    /// The node, within the signer's operator.
-    pub node: NodeId,
-    /// The run in which the log reached `log_position`.
-    pub run: RunId,
-    /// A durable position.
-    pub log_position: LogPosition,
-    /// The partitions that the node served, with their epochs. The statement concerns only a store
-    /// that still serves one of them under that epoch, so a takeover voids it.
-    pub served: Vec<(PartitionRange, u32)>,
-}
-
-/// A [`Position`] with its operator's signature.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SignedPosition {
-    /// The statement.
-    pub position: Position,
-    /// By the node's operator.
-    pub signature: OperatorSignature,
-}
-
-/// Names a stretch of a store's log that began with a start-up or a suspension.
-///
-/// After a rollback the log position grows again, but in a run with another nonce.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct RunId {
-    /// The number of earlier runs.
-    pub index: u64,
-    /// Random.
-    pub nonce: [u8; 16],
-}
-
-implement_signable!(Position, "splitpass/1/position");
 
 /// The latest runs in ascending order, each with the log position before its first batch.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]

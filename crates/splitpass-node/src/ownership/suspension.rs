@@ -8,7 +8,7 @@ use futures::future::join_all;
 use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::cluster::NodeAddress;
 
-use super::heartbeat::HEARTBEAT_TIMEOUT;
+use super::messages::HEARTBEAT_TIMEOUT;
 use super::{PeerRequest, PeerResponse, call};
 use crate::Node;
 

@@ -1,20 +1,12 @@
 //! The account key in an account's state, and the rules by which no write loses it.
 
-use std::sync::atomic::Ordering;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_crypto::{AccountKeyId, WrappedRootKey};
-use splitpass_protocol::AccountId;
-use splitpass_protocol::account::{WriteKind, WriteValue};
-use splitpass_protocol::account_key::{KeyAccess, KeyReport, KeyUpdate, KeyWrap};
+use splitpass_protocol::account::WriteKind;
+use splitpass_protocol::account_key::{KeyReport, KeyUpdate, KeyWrap};
 use splitpass_protocol::message::Refusal;
-use splitpass_protocol::store::StoreError;
 
-use super::AccountState;
-use super::storage::RecordRow;
-use crate::Node;
-
-const DISABLED_REASON: &str = "this operator has not set account_keys in node.toml";
+pub(super) const DISABLED_REASON: &str = "this operator has not set account_keys in node.toml";
 
 /// The key of an account that has had one since its registration.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -37,13 +29,6 @@ pub struct KeyBox {
 }
 
 impl KeyState {
-    /// Returns the account's key. The caller holds the account's lock.
-    ///
-    /// It is in `Table::Records`, which a login reads only if it asks for the key.
-    pub(crate) fn read(node: &Node, account: &AccountId) -> Result<Option<Self>, StoreError> {
-        Ok(RecordRow::read(node, account)?.and_then(|row| row.account_key))
-    }
-
     /// Returns the key after a write of `kind` with `update`. Fails if that would lose the key, or
     /// replace another key than the one that it names.
     ///
@@ -117,38 +102,6 @@ impl KeyBox {
 
     fn get_id(&self) -> AccountKeyId {
         self.password_wrap.key_id
-    }
-}
-
-impl Node {
-    /// Lets accounts create keys. Every node of the cluster must be able to decode them.
-    ///
-    /// A node stores, serves and passes on the keys that exist whether or not this was called.
-    pub fn enable_account_keys(&self) {
-        self.records.has_account_keys.store(true, Ordering::Relaxed);
-    }
-
-    /// Fails if `access` is to create a key, and this node has not enabled that.
-    pub(crate) fn check_key_access(&self, access: Option<KeyAccess>) -> Result<(), Refusal> {
-        let is_refused = access == Some(KeyAccess::Create) && !self.has_account_keys();
-        if is_refused { Err(Refusal::InvalidRequest(DISABLED_REASON.to_owned())) } else { Ok(()) }
-    }
-
-    /// Fails if `value` gives `state` a key, and this node has not enabled that. An authorization
-    /// does not show it, and a node of an earlier release could not decode the record.
-    pub(crate) fn check_key_creation(
-        &self,
-        state: &AccountState,
-        value: &WriteValue,
-    ) -> Result<(), Refusal> {
-        let is_refused = value.get_key_update().is_some()
-            && state.account_key.as_ref().and_then(KeyState::get_box).is_none()
-            && !self.has_account_keys();
-        if is_refused { Err(Refusal::NotReady(DISABLED_REASON.to_owned())) } else { Ok(()) }
-    }
-
-    fn has_account_keys(&self) -> bool {
-        self.records.has_account_keys.load(Ordering::Relaxed)
     }
 }
 

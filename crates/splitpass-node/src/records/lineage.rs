@@ -10,12 +10,10 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_crypto::Digest;
 use splitpass_protocol::account::WriteKind;
-use splitpass_protocol::store::{StoreError, Table, WriteBatch};
 use splitpass_protocol::ticket::Action;
 use splitpass_protocol::{AccountId, Epochs, OperatorIndex, THRESHOLD, Timestamp};
 
-use super::storage::RecordRow;
-use super::{LoginRecord, MAX_RECENT_WRITES, RecentWrite, Record};
+use super::MAX_RECENT_WRITES;
 use crate::Node;
 
 /// The distance from an acceptor's time beyond which it refuses a ballot.
@@ -29,16 +27,16 @@ pub(crate) struct Lineage {
     adoption_ms: u64,
     /// By the operator that reports them: the epochs of the earliest known ballot that decided this
     /// state or a predecessor with its generation.
-    generation_epochs: Vec<(OperatorIndex, Epochs)>,
+    pub(super) generation_epochs: Vec<(OperatorIndex, Epochs)>,
     /// Present if the state's `write_time` is that of a refresh.
-    refreshes: Option<TicketRefreshes>,
+    pub(super) refreshes: Option<TicketRefreshes>,
     /// Absent if the node did not hold the previous state.
-    latest_writes: Option<LatestWrites>,
+    pub(super) latest_writes: Option<LatestWrites>,
 }
 
 /// The writes with the highest times. Under fast clocks, those need not be the most recent ones.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-struct LatestWrites {
+pub(super) struct LatestWrites {
     /// No other write has a later time.
     floor: Timestamp,
     /// Ascending. At most [`MAX_LATEST_WRITES`].
@@ -47,7 +45,7 @@ struct LatestWrites {
 
 /// The latest consecutive refreshes that had a ticket.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-struct TicketRefreshes {
+pub(super) struct TicketRefreshes {
     /// The account's `write_time` before them.
     write_time: Timestamp,
     /// The issue time of each one's ticket, ascending. At most [`MAX_RECENT_WRITES`].
@@ -95,7 +93,7 @@ impl Lineage {
     }
 
     /// Returns this operator's own generation epochs, or those that three others report.
-    fn find_generation_epochs(&self, operator: OperatorIndex) -> Option<Epochs> {
+    pub(super) fn find_generation_epochs(&self, operator: OperatorIndex) -> Option<Epochs> {
         let reports = || self.generation_epochs.iter();
         let has_quorum = |epochs| reports().filter(|other| other.1 == epochs).count() >= THRESHOLD;
         let own_report = reports().find(|(reporter, _)| *reporter == operator);
@@ -105,7 +103,7 @@ impl Lineage {
 
 impl LatestWrites {
     /// Returns the writes after one of `kind` at `time`, which followed the `write_time` `held_time`.
-    fn add_write(
+    pub(super) fn add_write(
         held: Option<Self>,
         held_time: Timestamp,
         time: Timestamp,
@@ -124,7 +122,11 @@ impl LatestWrites {
 impl TicketRefreshes {
     /// Returns the refreshes after one that took `write_time` from `held_time` to `new_time`. Only a
     /// refresh with a ticket raises it, and exactly to the ticket's issue time.
-    fn add_refresh(held: Option<Self>, held_time: Timestamp, new_time: Timestamp) -> Option<Self> {
+    pub(super) fn add_refresh(
+        held: Option<Self>,
+        held_time: Timestamp,
+        new_time: Timestamp,
+    ) -> Option<Self> {
         if new_time == held_time {
             return held;
         }
@@ -137,83 +139,7 @@ impl TicketRefreshes {
     }
 }
 
-impl RecordRow {
-    /// Returns the epochs of the earliest known ballot that decided the state's generation.
-    pub(crate) fn get_generation_epochs(&self, node: &Node) -> Option<Epochs> {
-        (self.lineage.as_ref())
-            .and_then(|lineage| lineage.find_generation_epochs(node.operator))
-            .or(self.get_version().decided_at.map(|(_, ballot)| ballot.epochs))
-    }
-
-    /// Takes what applies to `record`, which this row stores, from the `held` row that it replaces.
-    pub(super) fn inherit_lineage(&mut self, node: &Node, record: &Record, held: &Self) {
-        let (state, held_digest) = (&record.state, held.get_version().digest);
-        if self.get_version().digest == held_digest {
-            self.lineage = held.lineage.clone().or(self.lineage.take());
-            return;
-        }
-        // A row that is lost to corruption must not prevent its own repair.
-        let held_login = node.store.read::<LoginRecord>(Table::Logins, &record.account.0);
-        let (Some(RecentWrite { kind, .. }), Some(certificate), Ok(Some(held_login)), true) = (
-            state.recent_writes.first().copied(),
-            record.write_certificate,
-            held_login,
-            state.predecessor == Some(held_digest),
-        ) else {
-            return;
-        };
-        let [held_time, new_time] = [held_login.history, state.history]
-            .map(|history| history.map(|it| it.write_time).unwrap_or_default());
-        let Lineage { refreshes, latest_writes, .. } = held.lineage.clone().unwrap_or_default();
-        let lineage = self.lineage.get_or_insert_with(|| Lineage::new(node));
-
-        // A `write_time` that is ahead of the ballot hides the time of the write and of its ticket.
-        let ballot_time = certificate.ballot.time;
-        let time = if new_time > held_time { new_time } else { ballot_time };
-        lineage.latest_writes = Some(LatestWrites::add_write(latest_writes, held_time, time, kind));
-        if kind == WriteKind::Refresh && new_time <= ballot_time + MAX_BALLOT_SKEW {
-            lineage.refreshes = TicketRefreshes::add_refresh(refreshes, held_time, new_time);
-        }
-        if kind.keeps_password() {
-            lineage.generation_epochs =
-                Vec::from_iter(held.get_generation_epochs(node).map(|it| (node.operator, it)));
-        }
-    }
-
-    /// Returns the generation epochs, if the row's certificate does not have them.
-    pub(crate) fn export_lineage(
-        &self,
-        node: &Node,
-        account: AccountId,
-    ) -> Option<ExportedLineage> {
-        let (version, generation_epochs) = (self.get_version(), self.get_generation_epochs(node)?);
-        let exported = ExportedLineage { account, digest: version.digest, generation_epochs };
-        (version.decided_at?.1.epochs != generation_epochs).then_some(exported)
-    }
-}
-
-/// Stores what a node of `reporter` says about each state in `page` that this node holds.
-pub(crate) fn import_lineages(
-    node: &Node,
-    reporter: OperatorIndex,
-    page: Vec<ExportedLineage>,
-) -> Result<(), StoreError> {
-    for ExportedLineage { account, digest, generation_epochs } in page {
-        let _guard = node.lock_account(&account);
-        let row = RecordRow::read(node, &account)?;
-        let Some(mut row) = row.filter(|row| row.get_version().digest == digest) else { continue };
-        let reports = &mut row.lineage.get_or_insert_with(|| Lineage::new(node)).generation_epochs;
-        if reports.iter().all(|(other, _)| *other != reporter) {
-            reports.push((reporter, generation_epochs));
-            let mut batch = WriteBatch::default();
-            batch.put(Table::Records, &account.0, &row);
-            node.store.write(batch)?;
-        }
-    }
-    Ok(())
-}
-
-/// Writes the last field of a [`RecordRow`].
+/// Writes the last field of a `RecordRow`.
 pub(super) fn write_lineage(lineage: &Option<Lineage>, writer: &mut impl Write) -> io::Result<()> {
     lineage.as_ref().map_or(Ok(()), |_| lineage.serialize(writer))
 }

@@ -6,6 +6,7 @@ pub(crate) mod attestation;
 mod audit_backlog;
 mod audit_events;
 mod bucket_tree;
+mod encoding;
 pub(crate) mod feed;
 mod history;
 pub(crate) mod lineage;
@@ -35,12 +36,13 @@ pub use self::history::{History, ProviderWrites};
 pub use self::lineage::{ExportedLineage, MAX_BALLOT_SKEW};
 pub use self::login_record::{EncryptedShare, LoginCredential, LoginRecord};
 pub use self::record::{Certificate, Decision, Record, RecordVersion, Vote};
-pub use self::share_copies::{KeyId, ShareCopy};
-pub use self::shares::StateId;
+pub use self::share_copies::{KeyId, ShareCopy, StateId};
 pub(crate) use self::signatures::SignatureChecks;
 pub use self::state::{AccountState, MAX_RECENT_WRITES, RecentWrite};
 pub use self::storage::{decode_key_state, decode_sealed_shares};
-pub(crate) use self::storage::{is_committed, read_record, read_write_kind, rewrite_feed_end};
+pub(crate) use self::storage::{
+    import_lineages, is_committed, read_record, read_write_kind, rewrite_feed_end,
+};
 pub use self::summary::{BucketRange, Summary};
 pub use self::undecided::{Accepted, AcceptorState, Ballot, Proposal};
 use crate::NodeParameters;

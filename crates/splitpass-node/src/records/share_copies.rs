@@ -5,15 +5,10 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use splitpass_crypto::{PublicSealingKey, SealingKey, Share, SymmetricKey, Zeroizing};
-use splitpass_protocol::OperatorIndex;
+use splitpass_crypto::{Digest, PublicSealingKey, SealingKey, Share, SymmetricKey, Zeroizing};
 use splitpass_protocol::cluster::OperatorKeys;
 use splitpass_protocol::encoding::encode;
-use splitpass_protocol::store::StoreError;
-
-use super::StateId;
-use super::storage::{RecordBatch, RecordRow};
-use crate::Node;
+use splitpass_protocol::{AccountId, OperatorIndex};
 
 /// The nonce, the share, its `is_verified` flag and the tag.
 const CIPHERTEXT_LENGTH: usize = SymmetricKey::NONCE_LENGTH + Share::LENGTH + 1 + 16;
@@ -41,6 +36,18 @@ pub(crate) type ShareCopies = BTreeMap<OperatorIndex, ShareCopy>;
 pub(crate) struct CopyKey {
     pub(crate) id: KeyId,
     key: SymmetricKey,
+}
+
+/// Names one dealing of shares.
+///
+/// The digest of a credential would not: it covers only the header, which a later write can repeat
+/// with other shares.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StateId {
+    /// The account.
+    pub account: AccountId,
+    /// The digest of its [`super::AccountState`].
+    pub digest: Digest,
 }
 
 impl KeyId {
@@ -75,35 +82,4 @@ impl CopyKey {
         let (share, flag) = plaintext.split_first_chunk()?;
         Some((Share::from_bytes(share).ok()?, flag == [1]))
     }
-}
-
-/// Stores each of `copies` whose state is current. One under another key replaces the stored one only
-/// if `may_replace`. The accounts are distinct and in one partition. Returns the number of current states.
-pub(crate) fn store_copies(
-    node: &Node,
-    owner: OperatorIndex,
-    copies: &[(StateId, ShareCopy)],
-    may_replace: bool,
-) -> Result<usize, StoreError> {
-    let Some((first_id, _)) = copies.first() else { return Ok(0) };
-    let _guard = node.lock_account(&first_id.account);
-    let (mut changes, mut current_count) = (RecordBatch::new(node), 0);
-    for (id, copy) in copies {
-        let Some(held) = read_row(node, id)? else { continue };
-        current_count += 1;
-        if (held.share_copies.get(&owner)).is_none_or(|it| may_replace && it.key_id != copy.key_id)
-        {
-            let mut row = held.clone();
-            row.share_copies.insert(owner, copy.clone());
-            changes.replace_row(&id.account, &held, &row);
-        }
-    }
-    changes.commit()?;
-    Ok(current_count)
-}
-
-/// Returns the account's row, if it has the state `id` and a credential.
-pub(crate) fn read_row(node: &Node, id: &StateId) -> Result<Option<RecordRow>, StoreError> {
-    let row = RecordRow::read(node, &id.account)?;
-    Ok(row.filter(|row| row.get_version().digest == id.digest && row.get_share_status().is_some()))
 }

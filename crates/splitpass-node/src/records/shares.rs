@@ -1,31 +1,18 @@
 //! Reading and replacing this operator's share in a stored record, which stays the same otherwise.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use splitpass_crypto::Digest;
-use splitpass_protocol::AccountId;
 use splitpass_protocol::cluster::OperatorKeys;
 use splitpass_protocol::encoding::decode;
 use splitpass_protocol::store::{Store, StoreError, Table};
+use splitpass_protocol::{AccountId, OperatorIndex};
 
 use super::login_record::{LocalShare, reencrypt_shares};
+use super::share_copies::{ShareCopy, StateId};
 use super::storage::{RecordBatch, RecordRow, parse_key, read_record};
 use super::summary::ShareStatus;
 use super::{EncryptedShare, LoginCredential, LoginRecord};
 use crate::Node;
 
 const SAMPLED_ROW_COUNT: usize = 64;
-
-/// Names one dealing of shares.
-///
-/// The digest of a credential would not: it covers only the header, which a later write can repeat
-/// with other shares.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct StateId {
-    /// The account.
-    pub account: AccountId,
-    /// The digest of its [`super::AccountState`].
-    pub digest: Digest,
-}
 
 /// Fails if the store was written under another storage key, as before the operator was replaced.
 ///
@@ -156,4 +143,35 @@ pub(super) fn inherit_shares(
     if let Some(share) = share {
         row.set_share(node, login, share);
     }
+}
+
+/// Stores each of `copies` whose state is current. One under another key replaces the stored one only
+/// if `may_replace`. The accounts are distinct and in one partition. Returns the number of current states.
+pub(crate) fn store_copies(
+    node: &Node,
+    owner: OperatorIndex,
+    copies: &[(StateId, ShareCopy)],
+    may_replace: bool,
+) -> Result<usize, StoreError> {
+    let Some((first_id, _)) = copies.first() else { return Ok(0) };
+    let _guard = node.lock_account(&first_id.account);
+    let (mut changes, mut current_count) = (RecordBatch::new(node), 0);
+    for (id, copy) in copies {
+        let Some(held) = read_row(node, id)? else { continue };
+        current_count += 1;
+        if (held.share_copies.get(&owner)).is_none_or(|it| may_replace && it.key_id != copy.key_id)
+        {
+            let mut row = held.clone();
+            row.share_copies.insert(owner, copy.clone());
+            changes.replace_row(&id.account, &held, &row);
+        }
+    }
+    changes.commit()?;
+    Ok(current_count)
+}
+
+/// Returns the account's row, if it has the state `id` and a credential.
+pub(crate) fn read_row(node: &Node, id: &StateId) -> Result<Option<RecordRow>, StoreError> {
+    let row = RecordRow::read(node, &id.account)?;
+    Ok(row.filter(|row| row.get_version().digest == id.digest && row.get_share_status().is_some()))
 }

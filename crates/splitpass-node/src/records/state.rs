@@ -1,17 +1,21 @@
 //! The state of an account, and the transition that a write applies to it.
 
 use std::io::{self, Read, Write};
+use std::sync::atomic::Ordering;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_crypto::{Digest, compute_digests};
 use splitpass_protocol::account::{Credential, LiveAccount, WriteIntent, WriteKind, WriteValue};
+use splitpass_protocol::account_key::KeyAccess;
 use splitpass_protocol::encoding::{
     encode_with_domain, hash_with_domain, read_extension, write_extension,
 };
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::{AccountId, Subject, Timestamp};
 
+use super::account_key::DISABLED_REASON;
 use super::{History, KeyState};
+use crate::Node;
 
 /// How many of an account's latest writes a resend can be recognized as.
 pub const MAX_RECENT_WRITES: usize = 8;
@@ -161,6 +165,38 @@ impl AccountState {
         let history = time.map(|time| History::add_write(self.history, intent.kind, version, time));
         let history = history.or(self.history);
         Ok(Self { version, predecessor, recent_writes, live, account_key, history })
+    }
+}
+
+impl Node {
+    /// Lets accounts create keys. Every node of the cluster must be able to decode them.
+    ///
+    /// A node stores, serves and passes on the keys that exist whether or not this was called.
+    pub fn enable_account_keys(&self) {
+        self.records.has_account_keys.store(true, Ordering::Relaxed);
+    }
+
+    /// Fails if `access` is to create a key, and this node has not enabled that.
+    pub(crate) fn check_key_access(&self, access: Option<KeyAccess>) -> Result<(), Refusal> {
+        let is_refused = access == Some(KeyAccess::Create) && !self.has_account_keys();
+        if is_refused { Err(Refusal::InvalidRequest(DISABLED_REASON.to_owned())) } else { Ok(()) }
+    }
+
+    /// Fails if `value` gives `state` a key, and this node has not enabled that. An authorization
+    /// does not show it, and a node of an earlier release could not decode the record.
+    pub(crate) fn check_key_creation(
+        &self,
+        state: &AccountState,
+        value: &WriteValue,
+    ) -> Result<(), Refusal> {
+        let is_refused = value.get_key_update().is_some()
+            && state.account_key.as_ref().and_then(KeyState::get_box).is_none()
+            && !self.has_account_keys();
+        if is_refused { Err(Refusal::NotReady(DISABLED_REASON.to_owned())) } else { Ok(()) }
+    }
+
+    fn has_account_keys(&self) -> bool {
+        self.records.has_account_keys.load(Ordering::Relaxed)
     }
 }
 

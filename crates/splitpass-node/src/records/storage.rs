@@ -11,12 +11,15 @@ use splitpass_crypto::{Digest, SealedShare};
 use splitpass_protocol::account::{Credential, LiveAccount, WriteIntent, WriteKind};
 use splitpass_protocol::encoding::{DecodeError, decode, read_extension, write_extension};
 use splitpass_protocol::store::{Row, Store, StoreError, Table, WriteBatch};
-use splitpass_protocol::{AccountId, OPERATOR_COUNT};
+use splitpass_protocol::{AccountId, Epochs, OPERATOR_COUNT, OperatorIndex};
 
 use super::attestation::AttestedRecord;
 use super::bucket_tree::BucketTree;
+use super::encoding::read_last_field;
 use super::feed::FeedCursor;
-use super::lineage::{Lineage, write_lineage};
+use super::lineage::{
+    ExportedLineage, LatestWrites, Lineage, MAX_BALLOT_SKEW, TicketRefreshes, write_lineage,
+};
 use super::login_record::{LocalShare, OpenedCredential};
 use super::share_copies::ShareCopies;
 use super::summary::{Bucket, BucketRange, ShareStatus, Summary, get_bucket};
@@ -218,6 +221,70 @@ impl RecordRow {
             *status = share.get_status(&credential.header, node.operator);
             credential.encrypted_share = share.into_ciphertext();
         }
+    }
+}
+
+impl RecordRow {
+    /// Returns the epochs of the earliest known ballot that decided the state's generation.
+    pub(crate) fn get_generation_epochs(&self, node: &Node) -> Option<Epochs> {
+        (self.lineage.as_ref())
+            .and_then(|lineage| lineage.find_generation_epochs(node.operator))
+            .or(self.get_version().decided_at.map(|(_, ballot)| ballot.epochs))
+    }
+
+    /// Takes what applies to `record`, which this row stores, from the `held` row that it replaces.
+    pub(super) fn inherit_lineage(&mut self, node: &Node, record: &Record, held: &Self) {
+        let (state, held_digest) = (&record.state, held.get_version().digest);
+        if self.get_version().digest == held_digest {
+            self.lineage = held.lineage.clone().or(self.lineage.take());
+            return;
+        }
+        // A row that is lost to corruption must not prevent its own repair.
+        let held_login = node.store.read::<LoginRecord>(Table::Logins, &record.account.0);
+        let (Some(RecentWrite { kind, .. }), Some(certificate), Ok(Some(held_login)), true) = (
+            state.recent_writes.first().copied(),
+            record.write_certificate,
+            held_login,
+            state.predecessor == Some(held_digest),
+        ) else {
+            return;
+        };
+        let [held_time, new_time] = [held_login.history, state.history]
+            .map(|history| history.map(|it| it.write_time).unwrap_or_default());
+        let Lineage { refreshes, latest_writes, .. } = held.lineage.clone().unwrap_or_default();
+        let lineage = self.lineage.get_or_insert_with(|| Lineage::new(node));
+
+        // A `write_time` that is ahead of the ballot hides the time of the write and of its ticket.
+        let ballot_time = certificate.ballot.time;
+        let time = if new_time > held_time { new_time } else { ballot_time };
+        lineage.latest_writes = Some(LatestWrites::add_write(latest_writes, held_time, time, kind));
+        if kind == WriteKind::Refresh && new_time <= ballot_time + MAX_BALLOT_SKEW {
+            lineage.refreshes = TicketRefreshes::add_refresh(refreshes, held_time, new_time);
+        }
+        if kind.keeps_password() {
+            lineage.generation_epochs =
+                Vec::from_iter(held.get_generation_epochs(node).map(|it| (node.operator, it)));
+        }
+    }
+
+    /// Returns the generation epochs, if the row's certificate does not have them.
+    pub(crate) fn export_lineage(
+        &self,
+        node: &Node,
+        account: AccountId,
+    ) -> Option<ExportedLineage> {
+        let (version, generation_epochs) = (self.get_version(), self.get_generation_epochs(node)?);
+        let exported = ExportedLineage { account, digest: version.digest, generation_epochs };
+        (version.decided_at?.1.epochs != generation_epochs).then_some(exported)
+    }
+}
+
+impl KeyState {
+    /// Returns the account's key. The caller holds the account's lock.
+    ///
+    /// It is in `Table::Records`, which a login reads only if it asks for the key.
+    pub(crate) fn read(node: &Node, account: &AccountId) -> Result<Option<Self>, StoreError> {
+        Ok(RecordRow::read(node, account)?.and_then(|row| row.account_key))
     }
 }
 
@@ -438,20 +505,30 @@ impl<'a> RecordBatch<'a> {
     }
 }
 
-/// Reads an `Option`, which is `None` too if the row is of an earlier format and ends before it.
-pub(super) fn read_last_field<T: BorshDeserialize>(
-    reader: &mut impl Read,
-) -> io::Result<Option<T>> {
-    let mut tag = [0];
-    match reader.read(&mut tag)? {
-        0 => Ok(None),
-        _ => Option::deserialize_reader(&mut tag.chain(reader)),
-    }
-}
-
 pub(crate) fn parse_key<const N: usize>(key: &[u8]) -> Result<[u8; N], DecodeError> {
     key.try_into()
         .map_err(|_| DecodeError::Malformed(format!("a key has {} bytes, not {N}", key.len())))
+}
+
+/// Stores what a node of `reporter` says about each state in `page` that this node holds.
+pub(crate) fn import_lineages(
+    node: &Node,
+    reporter: OperatorIndex,
+    page: Vec<ExportedLineage>,
+) -> Result<(), StoreError> {
+    for ExportedLineage { account, digest, generation_epochs } in page {
+        let _guard = node.lock_account(&account);
+        let row = RecordRow::read(node, &account)?;
+        let Some(mut row) = row.filter(|row| row.get_version().digest == digest) else { continue };
+        let reports = &mut row.lineage.get_or_insert_with(|| Lineage::new(node)).generation_epochs;
+        if reports.iter().all(|(other, _)| *other != reporter) {
+            reports.push((reporter, generation_epochs));
+            let mut batch = WriteBatch::default();
+            batch.put(Table::Records, &account.0, &row);
+            node.store.write(batch)?;
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]

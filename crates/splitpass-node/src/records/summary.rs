@@ -9,6 +9,7 @@ use splitpass_protocol::encoding::hash_with_domain;
 use splitpass_protocol::store::DamagedRange;
 use splitpass_protocol::{AccountId, OperatorIndex, Partition};
 
+use super::encoding::read_last_field;
 use super::{KeyId, RecordVersion};
 
 /// An inclusive range of buckets. A bucket holds the accounts with equal first two bytes, so it lies
@@ -243,7 +244,7 @@ fn write_copy_counts(counts: &CopyCounts, writer: &mut impl Write) -> io::Result
 }
 
 fn read_copy_counts(reader: &mut impl Read) -> io::Result<CopyCounts> {
-    Ok(super::storage::read_last_field(reader)?.unwrap_or_default())
+    Ok(read_last_field(reader)?.unwrap_or_default())
 }
 
 #[cfg(test)]

@@ -13,7 +13,7 @@ use super::requester::STORE_CHUNK_SIZE;
 use super::session::check_states;
 use super::{CopyHolding, PeerRequest, PeerResponse};
 use crate::pacer::{Pacer, ROW_COST};
-use crate::records::share_copies::{read_row, store_copies};
+use crate::records::shares::{read_row, store_copies};
 use crate::records::storage::RecordRow;
 use crate::records::summary::ShareStatus::{Invalid, PossiblyInvalid};
 use crate::records::{KeyId, ShareCopy, StateId};

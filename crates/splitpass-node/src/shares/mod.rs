@@ -9,6 +9,7 @@ mod invalid;
 mod messages;
 mod outdated;
 mod pass;
+mod recovery;
 mod replacement;
 mod replication;
 mod requester;

@@ -9,7 +9,8 @@ use splitpass_protocol::store::StoreError;
 use splitpass_protocol::{AccountId, Partition};
 
 use super::MAX_BATCH_SIZE;
-use super::requester::{Outcome, recover_states};
+use super::recovery::recover_states;
+use super::requester::Outcome;
 use crate::Node;
 use crate::pacer::{Pacer, ROW_COST};
 use crate::records::shares::reopen_share;

@@ -14,7 +14,7 @@ use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::{StoreError, Table, WriteBatch};
 use splitpass_protocol::{AccountId, OperatorIndex, Partition, THRESHOLD};
 
-use super::pass::{REQUEST_TIMEOUT, list_reachable_peers};
+use super::peers::{REQUEST_TIMEOUT, list_reachable_peers};
 use super::{ApprovalCopy, ExportedApproval, PeerRequest, PeerResponse, call};
 use crate::Node;
 use crate::ownership::{PartitionRange, SignedClaim, heartbeat};

@@ -12,7 +12,7 @@ use splitpass_protocol::store::Table;
 use splitpass_protocol::{AccountId, Partition, THRESHOLD};
 
 use super::approval_copies::{fetch_common_copies, send_approval_copy};
-use super::pass::{REQUEST_TIMEOUT, list_reachable_peers};
+use super::peers::{REQUEST_TIMEOUT, list_reachable_peers};
 use super::{ApprovalCopy, ExportedApproval, succession};
 use crate::Node;
 use crate::ownership::SignedClaim;

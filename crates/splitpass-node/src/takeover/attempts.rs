@@ -13,11 +13,11 @@ use parking_lot::Mutex;
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::{AccountId, OperatorIndex, Partition};
 
-use super::import::{PAGE_TIMEOUT, Source, increment_account};
 use super::messages::AttemptWatermark;
-use super::pass::TakeoverError;
+use super::pages::{PAGE_TIMEOUT, Source, increment_account};
+use super::peers::TakeoverError;
+use super::predecessors::{Predecessor, get_required_predecessor, select_timeout};
 use super::source::export_page;
-use super::succession::{self, Predecessor};
 use super::{ExportRequest, PeerRequest, PeerResponse, call};
 use crate::ownership::SourceRule;
 use crate::pacer::{Pacer, ROW_COST, TABLE_COST};
@@ -88,10 +88,10 @@ pub(super) async fn copy_predecessor_attempts(
         }
     };
     let id = source.address.id;
-    let is_required = succession::get_required_predecessor(node, partition).is_some();
+    let is_required = get_required_predecessor(node, partition).is_some();
     let is_answering = node.is_reachable(operator, id)
         || is_required && node.measure_silence(operator, id) < MAX_PREDECESSOR_SILENCE;
-    let timeout = succession::select_timeout(node, partition).max(PAGE_TIMEOUT);
+    let timeout = select_timeout(node, partition).max(PAGE_TIMEOUT);
     let result = match id != node.id && is_answering {
         true => copy_pages(&source, timeout).await.map_err(TakeoverError::from),
         false => Err(TakeoverError::SilentPredecessor),
@@ -152,7 +152,7 @@ pub(super) async fn fetch_predecessor_log(
     predecessor: &Predecessor,
 ) -> Result<Page, PeerError> {
     let source = predecessor.build_source(node, partition);
-    let timeout = succession::select_timeout(node, partition);
+    let timeout = select_timeout(node, partition);
     let page = fetch_page(&source, source.get_first_account(), None, true, timeout).await?;
     import_final_pages(&source, page.next_account, timeout).await?;
     Ok(page)

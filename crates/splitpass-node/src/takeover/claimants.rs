@@ -15,9 +15,11 @@ use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::{Store, StoreError, Table, WriteBatch};
 use splitpass_protocol::{NodeId, OperatorIndex, Partition};
 
-use super::import::Source;
-use super::pass::record_reported_claims;
-use super::succession::{self, Predecessor};
+use super::pages::Source;
+use super::peers::record_reported_claims;
+use super::predecessors::{
+    Predecessor, get_required_predecessor, is_awaited, is_required, select_timeout,
+};
 use super::{PeerRequest, PeerResponse, attempts, call};
 use crate::ownership::partitions::{DataState, iter_partitions};
 use crate::ownership::{PartitionRange, SignedClaim, heartbeat};
@@ -121,14 +123,14 @@ pub(super) async fn import_linked_attempts(
     predecessor: &Predecessor,
 ) -> Result<(), PeerError> {
     let (cluster, first_source) = (node.get_cluster(), predecessor.build_source(node, partition));
-    let has_required_nodes = succession::get_required_predecessor(node, partition).is_some();
-    let timeout = succession::select_timeout(node, partition);
+    let has_required_nodes = get_required_predecessor(node, partition).is_some();
+    let timeout = select_timeout(node, partition);
     let (mut pending_ids, mut visited_ids) =
         (vec![node.id, first_source.address.id], BTreeSet::new());
     while let Some(id) = pending_ids.pop() {
         let address = cluster.get_operator(node.operator).get_node(id);
         let Some(address) = address.filter(|_| visited_ids.insert(id)) else { continue };
-        let is_required = has_required_nodes && succession::is_required(node, partition, id);
+        let is_required = has_required_nodes && is_required(node, partition, id);
         if id == node.id {
             pending_ids.extend(node.takeover.claimants.resolve_links(node, partition));
         } else if is_required || node.is_reachable(node.operator, id) {
@@ -197,7 +199,7 @@ pub(super) async fn record_successor(
         }
     };
     match result.and(node.store.flush().await) {
-        Err(error) if succession::is_awaited(node, partition, node.id) => Err(error.into()),
+        Err(error) if is_awaited(node, partition, node.id) => Err(error.into()),
         // An administrator must be able to replace a node whose disk fails.
         _ => Ok(()),
     }

@@ -11,12 +11,13 @@ use parking_lot::Mutex;
 use splitpass_protocol::Partition;
 use splitpass_protocol::store::{DamagedRange, StoreError, Table};
 
-use super::pass::{self, TakeoverError};
+use super::pass;
+use super::peers::{TakeoverError, list_missing_partitions};
 use super::source::LEAVING_TIMEOUT;
 use crate::ownership::partitions::{DataState, iter_partitions};
 use crate::ownership::{membership, position};
 use crate::records::BucketRange;
-use crate::repair::{self};
+use crate::repair;
 use crate::{Node, records};
 
 /// The monotonic time at which this process first saw each damaged range.
@@ -38,7 +39,7 @@ pub(super) async fn run_pass(node: Arc<Node>) {
             tracing::warn!(table = ?range.table, %error, "a corrupt row is not replaced yet");
         }
     }
-    if !pass::list_missing_partitions(&node).is_empty() {
+    if !list_missing_partitions(&node).is_empty() {
         pass::run_pass(node).await;
     }
 }

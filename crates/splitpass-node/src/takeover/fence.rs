@@ -10,12 +10,13 @@ use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::store::WriteBatch;
 use splitpass_protocol::{Epochs, OperatorIndex, Partition};
 
-use super::import::Source;
-use super::pass::{
+use super::import::import_state;
+use super::pages::Source;
+use super::peers::{
     REQUEST_TIMEOUT, TakeoverError, collect_quorum, list_reachable_peers, record_reported_claims,
 };
 use super::precopy::Sources;
-use super::succession::Predecessor;
+use super::predecessors::{Predecessor, get_required_predecessor, remove_predecessor};
 use super::{
     OperatorState, PeerRequest, PeerResponse, approval_copies, attempts, call, claimants,
     succession,
@@ -90,7 +91,7 @@ async fn transfer_and_serve<F: Future<Output = Result<u32, PeerError>>>(
         let (state, log) = match node.takeover.predecessors.get_predecessor(node, partition) {
             Some(predecessor) => match fetch_predecessor_state(node, partition, &predecessor).await
             {
-                (_, Err(_)) if succession::get_required_predecessor(node, partition).is_some() => {
+                (_, Err(_)) if get_required_predecessor(node, partition).is_some() => {
                     return None;
                 }
                 (state, log) => (state, log.ok()),
@@ -173,7 +174,7 @@ fn begin_serving(
     {
         return Err(TakeoverError::Superseded);
     }
-    succession::remove_predecessor(node, partition)?;
+    remove_predecessor(node, partition)?;
     let event = AuditEvent::Takeover { partition: partition.0, epoch: signed.claim.epoch, rule };
     let mut batch = WriteBatch::default();
     let event = StagedEvent::new(node, event, &mut batch);
@@ -213,7 +214,7 @@ async fn transfer_state(
         return Err(build_response_error("it has recorded a competing claim"));
     }
     let epoch = claims[peer.to_offset()].as_ref().map_or(0, |signed| signed.claim.epoch);
-    Source { node, partition, rule, operator: peer, address, epoch }.import_state().await?;
+    import_state(&Source { node, partition, rule, operator: peer, address, epoch }).await?;
     Ok(epoch)
 }
 

@@ -5,12 +5,12 @@ use std::ops::RangeInclusive;
 use splitpass_protocol::message::Refusal;
 use splitpass_protocol::{AccountId, OperatorIndex};
 
-use super::import::{Source, increment_account};
+use super::pages::{Source, increment_account};
 use super::source::export_page;
 use super::{ExportRequest, PeerRequest, PeerResponse};
 use crate::ownership::loss_epoch::has_loss_epoch;
 use crate::records::storage::RecordRow;
-use crate::records::{ExportedLineage, lineage};
+use crate::records::{self, ExportedLineage};
 use crate::{Node, PeerError};
 
 /// The number of lineages in a full page: about 350 kB.
@@ -31,7 +31,7 @@ pub(super) async fn import_lineages(source: &Source<'_>) -> Result<(), PeerError
             _ => None,
         },
         (PAGE_SIZE, |exported: &ExportedLineage| exported.account),
-        |page| Ok(lineage::import_lineages(node, operator, page)?),
+        |page| Ok(records::import_lineages(node, operator, page)?),
     );
     import.await
 }

@@ -12,8 +12,8 @@ use splitpass_protocol::statement::Certified;
 use splitpass_protocol::store::{Store, StoreError, Table, WriteBatch};
 use splitpass_protocol::{Epochs, Partition, Timestamp};
 
-use super::pass::{self, TakeoverError};
-use super::{damage, precopy};
+use super::peers::TakeoverError;
+use super::{damage, pass, precopy};
 use crate::Node;
 use crate::records::{AcceptorState, RecordVersion, Vote};
 

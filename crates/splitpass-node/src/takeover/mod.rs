@@ -14,8 +14,11 @@ pub(crate) mod lost_votes;
 mod messages;
 pub(crate) mod new_cluster;
 mod own_copies;
+mod pages;
 mod pass;
+mod peers;
 mod precopy;
+mod predecessors;
 mod release;
 mod revocations;
 mod source;
@@ -41,17 +44,20 @@ pub use self::messages::{
 };
 pub use self::new_cluster::declare_new_cluster;
 pub use self::own_copies::MergeError;
+use self::peers::list_missing_partitions;
+use self::predecessors::Predecessors;
+pub(crate) use self::predecessors::{get_claim_epoch, get_previous_owner, remove_predecessor};
 pub use self::statistics::{OperatorLiveness, RecoveryStatistics};
-use super::{Node, NodeParameters, PeerError, StoreOrigin};
+use super::{Node, NodeParameters, PeerError};
 use crate::ownership::{heartbeat, position};
-use crate::{repair, shares};
+use crate::{StoreOrigin, repair, shares};
 
 pub(super) struct State {
     takeovers: pass::Takeovers,
     approval_repair: approval_repair::ApprovalRepair,
     approval_copies: approval_copies::CopyIndex,
     attempt_copies: attempts::Copies,
-    predecessors: succession::Predecessors,
+    predecessors: Predecessors,
     claimants: claimants::Claimants,
     detection_times: damage::DetectionTimes,
     staging: staging::Staging,
@@ -82,7 +88,7 @@ impl State {
             approval_repair: approval_repair::ApprovalRepair::default(),
             approval_copies: approval_copies::CopyIndex::default(),
             attempt_copies: attempts::Copies::default(),
-            predecessors: succession::Predecessors::load(parameters)?,
+            predecessors: Predecessors::load(parameters)?,
             claimants: claimants::Claimants::load(parameters, was_store_empty)?,
             detection_times: damage::DetectionTimes::default(),
             staging: staging::Staging::default(),
@@ -177,7 +183,7 @@ async fn run_maintenance(node: Arc<Node>) {
         }
         if !node.store.list_damaged_ranges().is_empty() {
             spawn_exclusive(&node, |state| &state.is_moving_data, damage::run_pass);
-        } else if !pass::list_missing_partitions(&node).is_empty() {
+        } else if !list_missing_partitions(&node).is_empty() {
             spawn_exclusive(&node, |state| &state.is_moving_data, pass::run_pass);
         } else if lost_votes::has_proof(&*node.store) {
             spawn_exclusive(&node, |state| &state.is_moving_data, lost_votes::run_pass);

@@ -11,7 +11,7 @@ use splitpass_protocol::message::Refusal;
 use splitpass_protocol::store::{LogPosition, Store, StoreError, Table, WriteBatch};
 use splitpass_protocol::{OperatorIndex, Partition, THRESHOLD};
 
-use super::pass::{REQUEST_TIMEOUT, list_missing_partitions, list_reachable_peers};
+use super::peers::{REQUEST_TIMEOUT, list_missing_partitions, list_reachable_peers};
 use super::{PeerRequest, PeerResponse};
 use crate::ownership::PartitionRange;
 use crate::ownership::partitions::DataState;

@@ -9,8 +9,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::{NodeId, Partition};
 
-use super::import::Source;
-use super::pass::list_missing_partitions;
+use super::import::import_state;
+use super::pages::Source;
+use super::peers::list_missing_partitions;
 use crate::ownership::SourceRule;
 use crate::records::BucketRange;
 use crate::{Node, PeerError, shares};
@@ -64,7 +65,7 @@ async fn merge_copy(
     let (operator, rule) = (node.operator, SourceRule::AllWithLoss);
     let source = Source { node, partition, rule, operator, address, epoch: 0 };
     let merge = async {
-        source.import_state().await?;
+        import_state(&source).await?;
         shares::copy_shares(node, partition, address).await
     };
     merge.await.map_err(|cause| MergeError { node: address.id, partition, cause })

@@ -9,9 +9,9 @@ use futures::future::try_join;
 use splitpass_protocol::cluster::NodeAddress;
 use splitpass_protocol::{OperatorIndex, Partition};
 
-use super::import::Source;
-use super::pass::{
-    PROBE_STEP, REQUEST_TIMEOUT, TakeoverError, collect_quorum, list_reachable_peers,
+use super::pages::Source;
+use super::peers::{
+    PROBE_STEP, REQUEST_TIMEOUT, TakeoverError, collect_quorum, is_missing, list_reachable_peers,
     record_reported_claims,
 };
 use super::{PeerRequest, PeerResponse, attempts, call};
@@ -53,7 +53,7 @@ pub(super) async fn copy_partition(
     partition: Partition,
 ) -> Result<(), TakeoverError> {
     let node = &node;
-    if !super::pass::is_missing(node, &node.get_cluster(), partition) {
+    if !is_missing(node, &node.get_cluster(), partition) {
         return Err(TakeoverError::Superseded);
     }
     node.lock_partition(partition).set_data_state(DataState::Incomplete)?;

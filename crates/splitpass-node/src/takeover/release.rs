@@ -6,6 +6,7 @@ use std::time::Duration;
 use splitpass_protocol::Partition;
 use splitpass_protocol::store::StoreError;
 
+use super::peers::list_missing_partitions;
 use super::{PeerRequest, PeerResponse, call};
 use crate::ownership::SourceRule;
 use crate::ownership::partitions::DataState;
@@ -50,7 +51,7 @@ pub(super) async fn run_pass(node: Arc<Node>) {
 /// Takeovers and repairs are more urgent than a deletion, and cannot run at the same time.
 fn is_other_pass_due(node: &Node) -> bool {
     !node.store.list_damaged_ranges().is_empty()
-        || !super::pass::list_missing_partitions(node).is_empty()
+        || !list_missing_partitions(node).is_empty()
         || super::lost_votes::has_proof(&*node.store)
 }
 

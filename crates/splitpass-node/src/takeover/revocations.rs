@@ -3,7 +3,7 @@
 use splitpass_protocol::OperatorIndex;
 use splitpass_protocol::message::Refusal;
 
-use super::import::Source;
+use super::pages::Source;
 use super::source::export_page;
 use super::{ExportRequest, PeerRequest, PeerResponse};
 use crate::tickets::revocations::{self, Revocations};

@@ -7,8 +7,8 @@ use splitpass_protocol::account::WriteKind;
 use splitpass_protocol::message::{AUTHORIZATION_LIFETIME, MAX_AUTHORIZATION_LIFETIME, Refusal};
 use splitpass_protocol::ticket::{Action, TicketClaims, TicketError};
 
-use super::WriteTerms;
 use super::revocations::is_revoked;
+use super::{WriteTerms, is_future_dated};
 use crate::Node;
 use crate::records::storage::RecordRow;
 use crate::records::{History, LoginRecord};
@@ -65,11 +65,6 @@ impl WriteTerms {
             && issued_at > History::get_provider_writes(Some(history)).time
             || row.lineage.as_ref().is_some_and(|lineage| lineage.excludes_write(action, times))
     }
-}
-
-/// Returns whether no difference between trusted clocks explains a write at `write_time`.
-pub(crate) fn is_future_dated(node: &Node, write_time: Timestamp) -> bool {
-    write_time > node.get_time() + node.get_cluster().get_settings().get_context_lifetime()
 }
 
 /// Returns an upper bound on the true time of the last write in `row`, whose `write_time` is in the

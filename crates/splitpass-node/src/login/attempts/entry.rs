@@ -3,11 +3,17 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use splitpass_protocol::cluster::Cluster;
+use splitpass_protocol::context::build_owner_proof_input;
+use splitpass_protocol::message::{OwnerProof, StartRequest};
 use splitpass_protocol::statement::Confirmation;
+use splitpass_protocol::ticket::Action;
 use splitpass_protocol::{AccountId, AttemptId};
 
 use super::super::proof::Proof;
+use super::limits::{Access, Usage};
 use super::{Class, Limits};
+use crate::tickets::is_signed_by;
 
 /// The bit of [`EntryKey::version`] that marks an entry which only its expiry removes. No account
 /// reaches such a version, so no proof covers it, also at a peer that does not know the bit.
@@ -128,4 +134,63 @@ impl From<&Confirmation> for EntryKey {
     fn from(confirmation: &Confirmation) -> Self {
         Self { attempt: confirmation.attempt, version: confirmation.version }
     }
+}
+
+impl Usage {
+    /// Counts `entries`, for a start at the password that `generation` set.
+    ///
+    /// An owner who fills the limit with typos and then resets must be able to log in. The held
+    /// entries therefore open once a password is set, until an attempt at it uses the owner's part.
+    pub(in crate::login) fn new(entries: &[&Entry], generation: u64) -> Self {
+        let is_previous = |entry: &&Entry| entry.key.get_account_version() < generation;
+        let is_new_password = entries.iter().any(is_previous)
+            && entries.iter().filter(|entry| entry.class == EntryClass::Owner).all(is_previous);
+        let mut usage = Self { open: 0, ticket: 0, owner: 0, is_new_password };
+        entries.iter().for_each(|entry| *usage.get_count_mut(entry.class.get_class()) += 1);
+        usage
+    }
+
+    /// Counts a reservation for a start with `access`. It closes the held entries as its entry would.
+    pub(in crate::login) fn add_reservation(&mut self, access: Access, generation: u64) {
+        *self.get_count_mut(access.class) += 1;
+        self.is_new_password &= access.class != Class::Owner || access.generation < generation;
+    }
+
+    pub(in crate::login) fn get_count_mut(&mut self, class: Class) -> &mut usize {
+        match class {
+            Class::Open => &mut self.open,
+            Class::Ticket => &mut self.ticket,
+            Class::Owner => &mut self.owner,
+        }
+    }
+}
+
+/// Returns the class of the entry for `request`, which this operator has admitted to `class`.
+///
+/// The guess's other operators saw the same ticket, but may have had other settings, clocks and
+/// suspensions. Settings without tickets also have a larger open part.
+pub(crate) fn classify_entry(
+    cluster: &Cluster,
+    request: &StartRequest,
+    attempt: &AttemptId,
+    class: Class,
+) -> EntryClass {
+    let document = cluster.get_document();
+    if class != Class::Open || !document.iter_settings().all(|it| it.has_action(Action::Admit)) {
+        return class.into();
+    }
+    if let Some(OwnerProof::Ticket(ticket)) = &request.owner_proof {
+        let (claims, input) = (&ticket.claims, build_owner_proof_input(attempt, request.timestamp));
+        let ticket_input = claims.build_signing_input(cluster.get_id(), &request.account);
+        if claims.action == Action::Admit
+            && document
+                .iter_settings()
+                .any(|it| it.get_actions(&claims.registrar).contains(&Action::Admit))
+            && is_signed_by(&claims.registrar, &ticket_input, &ticket.registrar_signature)
+            && is_signed_by(&claims.holder, &input, &ticket.holder_signature)
+        {
+            return EntryClass::Open;
+        }
+    }
+    EntryClass::Ticketless(document.settings_updates.len() as u32)
 }

@@ -6,8 +6,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use splitpass_protocol::cluster::Settings;
 use splitpass_protocol::ticket::Action;
 
-use super::{Entry, EntryClass};
-
 /// The guess limit's parameters, derived from the cluster's settings.
 #[derive(Clone, Copy, Debug)]
 pub(in crate::login) struct Limits {
@@ -45,7 +43,7 @@ pub(in crate::login) struct Usage {
     pub(super) ticket: usize,
     pub(super) owner: usize,
     /// Whether the entries that are held for a newly set password are available.
-    is_new_password: bool,
+    pub(super) is_new_password: bool,
 }
 
 /// What decides how much of the guess limit a start may use.
@@ -102,34 +100,5 @@ impl Class {
     /// Returns whether a start whose proof grants this class may use the part `class`.
     pub(in crate::login) fn includes(self, class: Self) -> bool {
         class == Self::Open || class == self
-    }
-}
-
-impl Usage {
-    /// Counts `entries`, for a start at the password that `generation` set.
-    ///
-    /// An owner who fills the limit with typos and then resets must be able to log in. The held
-    /// entries therefore open once a password is set, until an attempt at it uses the owner's part.
-    pub(in crate::login) fn new(entries: &[&Entry], generation: u64) -> Self {
-        let is_previous = |entry: &&Entry| entry.key.get_account_version() < generation;
-        let is_new_password = entries.iter().any(is_previous)
-            && entries.iter().filter(|entry| entry.class == EntryClass::Owner).all(is_previous);
-        let mut usage = Self { open: 0, ticket: 0, owner: 0, is_new_password };
-        entries.iter().for_each(|entry| *usage.get_count_mut(entry.class.get_class()) += 1);
-        usage
-    }
-
-    /// Counts a reservation for a start with `access`. It closes the held entries as its entry would.
-    pub(in crate::login) fn add_reservation(&mut self, access: Access, generation: u64) {
-        *self.get_count_mut(access.class) += 1;
-        self.is_new_password &= access.class != Class::Owner || access.generation < generation;
-    }
-
-    pub(in crate::login) fn get_count_mut(&mut self, class: Class) -> &mut usize {
-        match class {
-            Class::Open => &mut self.open,
-            Class::Ticket => &mut self.ticket,
-            Class::Owner => &mut self.owner,
-        }
     }
 }
