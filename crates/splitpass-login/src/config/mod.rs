@@ -87,9 +87,9 @@ pub struct Config {
     /// Identifies that relay to the operators that list it.
     pub relay_key_file: Option<PathBuf>,
     pub mail: MailConfig,
-    /// Client metadata, which `oidc::Clients` checks.
+    /// Client metadata, which `provider::rules::clients` checks.
     pub clients: Vec<serde_json::Value>,
-    /// The resource servers, which `oidc::Apis` checks.
+    /// The resource servers, which `provider::rules::apis` checks.
     #[serde(default)]
     pub apis: Vec<serde_json::Value>,
     #[serde(default)]
