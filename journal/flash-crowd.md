@@ -97,3 +97,41 @@ I expected the nodes to be the limit, as at the tenth. With a fifth more of them
 ## Second run: question
 
 Clients now pace their operations by their own backlog, and open no second connection to a slow relay. Do the generators still collapse on the same machines, and what does a killed relay cost without that hedge?
+
+## Second run
+
+Commit 5f6b9a0d ran once on 498 new machines with the same roles and network. The hosts were busier: the median machine lost 0.37 to 0.49 cores to steal, against 0.16 to 0.22, and only 11 generators did not lag, against 95.
+The preload took 228 s at the median and 343 s at the last. There was no wrong result or excess guess, and no correct login was throttled.
+
+| Period | Succeeded | p50 | p99 (limit 712, or 739 in the pause) | Without lagging generators: succeeded; p99 | Typo's p99 |
+|---|---|---|---|---|---|
+| 10,000/s, before the rise | all | 664 | 1,134 | all; 1,068 | 10,012 |
+| **180 s at 100,000/s** | **99.79%** | 763 | **10,417** | 99.983%; 1,355 | 11,055 |
+| Before the pause | 99.76% | 778 | 9,435 | all; 1,328 | 11,501 |
+| Operator 1 paused | 99.50% | 810 | 11,055 | 99.916%; 1,588 | 11,966 |
+| Paused, and 13 relays killed | 99.78% | 794 | 10,625 | 99.984%; 1,355 | 11,276 |
+| After the pause | 99.94% | 733 | 9,435 | all; 1,252 | 10,213 |
+
+![Latency and goodput](images/flash-crowd-second-run.svg)
+
+| The pause | Half | 90% | Last |
+|---|---|---|---|
+| A start in a node: p50; p99, ms | 5; 50 | 20; 100 | |
+| Shed or stale packets, % | 0 | 5.3 | 75 |
+| A round in a relay: mean, ms | 105 | 149 | 178 |
+| A generator's lag: p99 of its worst 5 s, ms | 131 | 1,410 | 11,276 |
+| A whole login's p99, by generator, ms | 1,556 | 2,359 | infinite |
+
+| The median machine, in cores (us per login) | Node | Relay | Generator |
+|---|---|---|---|
+| Computing | 1.24 (446) | 0.91 (1,149) | 1.70 (3,265) |
+| Sending and receiving, in the machine's network | 0.70 (253) | 1.20 (1,513) | 0.95 (1,827) |
+| Waiting for the host (the worst machine) | 0.37 (2.35) | 0.49 (2.42) | 0.38 (2.36) |
+| Idle | 1.42 | 1.30 | 0.93 |
+
+- **Slow generators now queue, and no longer collapse.** Failures fell after the pause, where they had grown until the end. Of the 37,566, generators dropped 34,675 unsent, after 10 s in their own queue. Of the logins that were sent, 99.984% succeeded.
+  Five generators were 7 to 11 s behind in the pause, and with 2.6% of the load they set the p99. Four of them lost over 1.6 cores to steal.
+- **The two runs' success rates are not quite comparable.** The generator now lets an operation wait 10 s for its CPU before it drops it. That wait counts as latency.
+- **The killed relays cost nothing visible** without the hedge, since their machines refused the connections. A silent relay was not tried.
+- **The latency is worse than in the first run,** even at 10,000/s, where the p99 was 930. One run cannot separate the hosts from the loss of the hedge, which may have covered lost segments.
+- I should have spread the load over more generators, but these were all the machines available. No rate met the targets in this run.
