@@ -1,4 +1,4 @@
-//! A write that waits for the operators' newer `cluster.json`.
+//! A write or a login that waits for the operators' newer `cluster.json`.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -8,6 +8,7 @@ use splitpass_protocol::cluster::OperatorChange;
 
 use super::downloads::{create_monitored_client, is_document, share_link};
 use super::*;
+use crate::support::get_operator;
 
 /// Makes each authorization name a document that no download gives, until the result is set to false.
 fn report_vanished_document(fixture: &Fixture) -> Arc<AtomicBool> {
@@ -131,4 +132,28 @@ fn download_does_not_wait_for_a_relay_that_a_direct_carrier_has_overtaken() {
             "{is_retired}, {udp:?}: {result:?}, {duration:?}"
         );
     }
+}
+
+/// Seed 470009300. Operator 1 replaces its keys during the Argon2id run, so its finish needs a retry.
+#[test]
+#[should_panic(expected = "the retry under the new keys waits for a timeout")]
+fn login_retries_at_once_after_its_third_operator_retires_its_keys() {
+    let fixture = Fixture::new(0);
+    fixture.set_round_trips([140, 2, 2, 2, 2]);
+    let stretch_duration = 200 * MILLISECOND;
+    let operators = [1, 2, 5].map(get_operator);
+    let client = fixture
+        .create_slow_client(Udp::Absent, None, stretch_duration)
+        .with_config(Simulation::build_client_config(&operators));
+    let updates = fixture.prepare_rotation(operators[0]);
+    let rotate_keys = async {
+        fixture.sleep(stretch_duration).await;
+        updates.into_iter().for_each(|cluster| fixture.publish_cluster(cluster));
+        fixture.erase_retired_keys(operators[0]);
+    };
+    let request = SessionRequest::default();
+    let login = client.login(USERNAME, PASSWORD, &request, Default::default());
+    let ((result, ()), duration) = fixture.measure(futures::future::join(login, rotate_keys));
+    result.unwrap();
+    assert!(duration < SECOND, "the retry under the new keys waits for a timeout: {duration:?}");
 }

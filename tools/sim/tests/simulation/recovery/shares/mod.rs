@@ -217,6 +217,16 @@ fn get_credential(value: &mut WriteValue) -> &mut Credential {
     }
 }
 
+/// Sends operator 5 one guess for each of `count` usernames with `prefix`, and returns its refusals.
+fn list_refusals(simulation: &Simulation, prefix: &str, count: usize) -> Vec<Refusal> {
+    let guesser = Guesser::new(simulation.get_cluster(), simulation.create_client_driver());
+    let send = |index| {
+        let guess = guesser.prepare_guess(&format!("{prefix}-{index}"), "wrong");
+        simulation.block_on(send_guess(&mut guess.expect("the input is valid"), 5)).err()
+    };
+    (0..count).filter_map(send).collect()
+}
+
 /// Loses the requests of a recovery between operators.
 fn block_recoveries(simulation: &Simulation) {
     drop_peer_requests(simulation, |sender, receiver, request| {
@@ -349,16 +359,8 @@ fn unknown_accounts_are_refused_as_often_as_real_ones_while_shares_are_missing()
     let fixture = Fixture::new(0, 60);
     block_recoveries(&fixture);
     fixture.replace_and_wait(5);
-    let list_refusals = |prefix: &str, count: usize| -> Vec<Refusal> {
-        let guesser = Guesser::new(fixture.get_cluster(), fixture.create_client_driver());
-        let send = |index| {
-            let guess = guesser.prepare_guess(&format!("{prefix}-{index}"), "wrong");
-            fixture.block_on(send_guess(&mut guess.expect("the input is valid"), 5)).err()
-        };
-        (0..count).filter_map(send).collect()
-    };
-    assert_eq!(list_refusals("user", 60).len(), 60);
-    assert_eq!(list_refusals("nobody", 60), list_refusals("user", 60));
+    assert_eq!(list_refusals(&fixture, "user", 60).len(), 60);
+    assert_eq!(list_refusals(&fixture, "nobody", 60), list_refusals(&fixture, "user", 60));
 
     // Three accounts in four now have their shares.
     let certify = |index| {
@@ -368,13 +370,13 @@ fn unknown_accounts_are_refused_as_often_as_real_ones_while_shares_are_missing()
     let mut records: Vec<_> = (60..240).map(certify).collect();
     records.sort_by_key(|record| record.account);
     fixture.offer_records(&records);
-    assert_eq!(list_refusals("user", 240).len(), 60);
-    let refusal_count = list_refusals("nobody", 240).len();
+    assert_eq!(list_refusals(&fixture, "user", 240).len(), 60);
+    let refusal_count = list_refusals(&fixture, "nobody", 240).len();
     assert!((40..=80).contains(&refusal_count), "{refusal_count}");
 
     fixture.network.clear_interceptor();
     fixture.wait_for_recovery();
-    assert_eq!(list_refusals("nobody", 60), []);
+    assert_eq!(list_refusals(&fixture, "nobody", 60), []);
 }
 
 #[test]
