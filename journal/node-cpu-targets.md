@@ -111,3 +111,15 @@ The profiles of the first run, in percent of the samples, by symbol:
 | Other libraries | 8 | 9 | 8 | 10 | 13 |
 
 Cryptography and the kernel are 61 to 72% of each. Outside them only `memmove`, with 3 to 5%, is well above 2%, so no change was made.
+
+## Against 0.4.1 on an idle machine
+
+`scripts/measure-peak datagram --cores-per-node 2 --rate 4000 --duration 30 --accounts 500000` ran three times for each commit, alternately, on an idle 32-vCPU EPYC without steal. Every login succeeded.
+
+| | a1e78021 | 9c710151 |
+|---|---|---|
+| A running node's CPU time per login with the peak's mix, us | 442-473 | 276-308 |
+| The median before the pause, ms | 17.0, 18.1, 19.2 | 11.7, 12.2, 13.4 |
+| The p99 in the pause, ms | 74, 74, 145 | 21, 22, 25 |
+
+So the median is worse than 0.4.1's only at the low rate on the overloaded host. It still misses its target of 8 ms. The CPU time is twice the 133 to 144 us above, which had larger batches and left out checkpoints and the scrub.
