@@ -1,7 +1,7 @@
-# A staged copy causes refusals of unknown accounts, and a retry under new keys is late (open)
+# A staged copy caused refusals of unknown accounts, and a retry under new keys is late (fixed in part)
 
 **Found by** a sweep from seed 470000000 at 5f6b9a0d. Both seeds violate Availability, and in both the checker is right. Neither cause was
-a known issue. They stay open because the node and the client were frozen for 0.5.0.
+a known issue. The first is fixed, because it shows which names have no account. The second stays open, because the client was frozen for 0.5.0.
 
 ## Seed 470003189: a node that has all its shares refuses an unknown account
 
@@ -9,7 +9,7 @@ A login to a deleted account through operators 1, 2 and 3 ended as `unavailable`
 answered "the operator lacks its share", although it was ready and reported no missing share.
 
 **Cause.** `is_fake_share_missing` refuses unknown accounts as often as the real ones in their group, which is the smallest entry of the bucket tree
-with 64 accounts, or else the whole store. The tree also counts partitions that the node does not serve.
+with 64 accounts, or else the whole store. It also counted the partitions that the node does not serve.
 
 | Time | Event |
 |---|---|
@@ -22,11 +22,13 @@ with 64 accounts, or else the whole store. The tree also counts partitions that 
 shows an outsider that the name has no account, which the rule exists to hide. It lasts until the copy is used or deleted, two minutes after its completion.
 By calculation, a group spans several of the default 4,096 partitions only in clusters of under about 260,000 accounts.
 
-**Fix, not made.** Sum the group over `list_served_ranges` only, and keep those ranges cached: the code runs only for unknown accounts, so its
-time must stay small. As an experiment, an early return at `count_shares().missing_count == 0` made the seed and the test pass. It sums all served
+**Fix.** A group counts only the buckets of served partitions, also toward its 64 accounts. The search reads the state of each partition in the group: one
+in a large cluster, and all 4,096 in the smallest. Real accounts now run it too, so that its time does not distinguish them. It runs only while the store lacks a share, and its time was not measured.
+
+**Rejected.** An early return at `count_shares().missing_count == 0` also made the seed and the test pass. It sums all served
 ranges per request, and leaves the fraction wrong while a served share is missing too.
 
-**Test.** `unknown_accounts_are_evaluated_beside_a_staged_copy_without_shares`, an expected failure. Its owner is down during the copy.
+**Tests.** `unknown_accounts_are_evaluated_beside_a_staged_copy_without_shares`, whose owner is down during the copy, and `group_is_the_smallest_with_enough_accounts_in_its_selected_ranges`.
 
 ## Seed 470009300: a client has an operator's new keys, and waits 0.65 s to use them
 

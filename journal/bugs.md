@@ -37,7 +37,7 @@ part names the area in which it was found. `KB` bugs were known at commit 339ba2
 - [seed-6200](bug-seed-6200-and-4109.md): An abandoned reservation, and a late connection before a lease
 - [seed-9020741](bug-seed-9020741-timeout-after-repeated-search.md): A timeout just after a repeated search hides a rejection
 - [seeds-01](bug-seeds-01-second-login-and-silent-connection.md): Two seeds violated Availability
-- [seeds-02](bug-seeds-02-staged-copy-and-late-retry.md): A staged copy causes refusals of unknown accounts, and a retry under new keys is late (open)
+- [seeds-02](bug-seeds-02-staged-copy-and-late-retry.md): A staged copy caused refusals of unknown accounts, and a retry under new keys is late (fixed in part)
 
 ## Earlier bugs
 

@@ -57,8 +57,10 @@ pub(super) fn open_credential(
     record: &LoginRecord,
 ) -> Result<EvaluationInput, Refusal> {
     let build_refusal = || Refusal::NotReady("the operator lacks its share".to_owned());
+    // Real accounts compute it too, because its time grows with the group's number of partitions.
+    let is_fake_refused = std::hint::black_box(is_fake_share_missing(node, cluster, keys, account));
     let Some(credential) = &record.account else {
-        if is_fake_share_missing(node, keys, account) {
+        if is_fake_refused {
             return Err(build_refusal());
         }
         let fake =
@@ -72,12 +74,20 @@ pub(super) fn open_credential(
 }
 
 /// Selects the same fraction of unknown accounts as of the real ones near them whose share is missing,
-/// so that a refusal does not show that an account exists.
-fn is_fake_share_missing(node: &Node, keys: &OperatorKeys, account: &AccountId) -> bool {
+/// so that a refusal does not show that an account exists. Only served partitions count, because
+/// the missing shares of a staged copy cause no refusal of a real account.
+fn is_fake_share_missing(
+    node: &Node,
+    cluster: &Cluster,
+    keys: &OperatorKeys,
+    account: &AccountId,
+) -> bool {
     if !node.records.index.has_missing_shares() {
         return false;
     }
-    let group = node.records.index.find_group(account, MIN_GROUP_ACCOUNT_COUNT);
+    let partition_count = cluster.get_settings().partition_count;
+    let select_ranges = |group| node.list_served_ranges_in(group, partition_count);
+    let group = node.records.index.find_group(account, MIN_GROUP_ACCOUNT_COUNT, select_ranges);
     let hash = keys.get_enumeration_key().compute_mac("splitpass/3/missing-share", &[&account.0]);
     let rank = u64::from(u32::from_le_bytes(std::array::from_fn(|offset| hash.0[offset])));
     (rank * group.count_accounts()) >> u32::BITS < group.count_missing_shares()

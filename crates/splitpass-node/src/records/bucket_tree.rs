@@ -44,13 +44,20 @@ impl BucketTree {
     }
 
     /// Returns the total of the smallest group around bucket `number` that has `min_account_count`
-    /// accounts, or else the total of all buckets.
-    pub(crate) fn find_group(&self, number: u16, min_account_count: u64) -> Bucket {
-        let mut groups = (self.0.iter().enumerate()).filter_map(|(level, entries)| {
-            entries.get(&(u32::from(number) >> (level * GROUP_BITS)))
+    /// accounts, or else of all buckets. Of each group, only the result of `select_ranges` counts.
+    pub(crate) fn find_group(
+        &self,
+        number: u16,
+        min_account_count: u64,
+        select_ranges: impl Fn(BucketRange) -> Vec<BucketRange>,
+    ) -> Bucket {
+        let sum_group = |group| self.sum_ranges(&select_ranges(group));
+        let mut totals = (0..LEVEL_COUNT).map(|level| {
+            let mask = (1 << (level * GROUP_BITS)) - 1;
+            sum_group(BucketRange { first: number & !mask, last: number | mask })
         });
-        let group = groups.find(|it| it.count_accounts() >= min_account_count);
-        group.cloned().unwrap_or_else(|| self.sum_ranges(&[BucketRange::ALL]))
+        let total = totals.find(|it| it.count_accounts() >= min_account_count);
+        total.unwrap_or_else(|| sum_group(BucketRange::ALL))
     }
 
     /// Returns the total of `ranges`.
@@ -92,6 +99,23 @@ mod tests {
             share_counts: BTreeMap::from([(status, record_count)]),
             ..Bucket::default()
         }
+    }
+
+    #[test]
+    fn group_is_the_smallest_with_enough_accounts_in_its_selected_ranges() {
+        let mut tree = BucketTree::default();
+        (0..=u16::MAX).for_each(|number| drop(tree.set_bucket(number, &build_bucket(number, 1))));
+        let count_accounts = |min_account_count, first_selected: u16| {
+            let select_ranges = |group: BucketRange| {
+                vec![BucketRange { first: group.first.max(first_selected), ..group }]
+            };
+            tree.find_group(250, min_account_count, select_ranges).count_accounts()
+        };
+        assert_eq!(
+            [1, 2, 64, 257, 4097].map(|it| count_accounts(it, 0)),
+            [1, 16, 256, 4096, 65_536]
+        );
+        assert_eq!([56, 64, 70_000].map(|it| count_accounts(it, 200)), [56, 3896, 65_336]);
     }
 
     #[test]

@@ -417,8 +417,13 @@ impl Index {
     }
 
     /// See [`BucketTree::find_group`].
-    pub(crate) fn find_group(&self, account: &AccountId, min_account_count: u64) -> Bucket {
-        self.buckets.lock().find_group(get_bucket(account), min_account_count)
+    pub(crate) fn find_group(
+        &self,
+        account: &AccountId,
+        min_account_count: u64,
+        select_ranges: impl Fn(BucketRange) -> Vec<BucketRange>,
+    ) -> Bucket {
+        self.buckets.lock().find_group(get_bucket(account), min_account_count, select_ranges)
     }
 }
 

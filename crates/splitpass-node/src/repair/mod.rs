@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
+use splitpass_protocol::Partition;
 use splitpass_protocol::encoding::read_bounded_vec;
 use splitpass_protocol::statement::{Certified, OperatorSignature};
 use splitpass_protocol::store::StoreError;
@@ -191,9 +192,24 @@ impl Node {
     /// Returns the buckets of the partitions that this node serves.
     pub(crate) fn list_served_ranges(&self) -> Vec<BucketRange> {
         let partition_count = self.get_cluster().get_settings().partition_count;
+        self.list_served_ranges_in(BucketRange::ALL, partition_count)
+    }
+
+    /// Returns, without locking, the buckets of `bounds` in the partitions that this node serves.
+    pub(crate) fn list_served_ranges_in(
+        &self,
+        bounds: BucketRange,
+        partition_count: u16,
+    ) -> Vec<BucketRange> {
+        let accounts = bounds.get_accounts();
+        let [first, last] =
+            [accounts.start(), accounts.end()].map(|it| it.get_partition(partition_count).0);
         let mut ranges = Vec::new();
-        for partition in self.list_served_partitions() {
-            BucketRange::from_partition(partition, partition_count).append_to(&mut ranges);
+        for partition in (first..=last).map(Partition).filter(|it| self.is_serving(*it)) {
+            let BucketRange { first, last } =
+                BucketRange::from_partition(partition, partition_count);
+            BucketRange { first: first.max(bounds.first), last: last.min(bounds.last) }
+                .append_to(&mut ranges);
         }
         ranges
     }

@@ -1,4 +1,4 @@
-//! Expected failures: breaches at different times add up, and a staged copy causes refusals.
+//! Expected failure: breaches at different times add up for a dormant account.
 
 use super::*;
 
@@ -25,27 +25,5 @@ fn shares_of_two_former_operators_do_not_combine_with_a_later_breach() {
     assert!(
         interpolate_key([dealt_shares[0], dealt_shares[1], current_shares[2]]) != key,
         "shares from before and after the replacements give the OPRF key"
-    );
-}
-
-/// Seed 470003189. Node 2 stages partition 0 while its owner is down, and so gets none of its shares.
-#[test]
-#[should_panic(expected = "a staged copy's missing shares cause refusals of unknown accounts")]
-fn unknown_accounts_are_evaluated_beside_a_staged_copy_without_shares() {
-    let (fixture, name) = (Fixture::new(0, 20), NodeName::new(5, 2));
-    fixture.replace_and_wait(5);
-    add_node(&fixture, name, &[1, 2]);
-    fixture.wait_for_recovery();
-    fixture.crash(get_name(5));
-    fixture.get_node(name).stage_partitions(&[Partition(0)], 1000).expect("it is valid");
-    fixture.advance_time(20 * SECOND);
-    fixture.start(get_name(5));
-    fixture.wait_for_recovery();
-    assert_eq!(fixture.get_node(name).get_recovery_statistics().staged_partition_count, 1);
-    assert_eq!(list_refusals(&fixture, "user", 20), []);
-    assert_eq!(
-        list_refusals(&fixture, "nobody", 60),
-        [],
-        "a staged copy's missing shares cause refusals of unknown accounts"
     );
 }

@@ -379,6 +379,27 @@ fn unknown_accounts_are_refused_as_often_as_real_ones_while_shares_are_missing()
     assert_eq!(list_refusals(&fixture, "nobody", 60), []);
 }
 
+/// Seed 470003189. Node 2 stages partition 0 while its owner is down, and so gets none of its shares.
+#[test]
+fn unknown_accounts_are_evaluated_beside_a_staged_copy_without_shares() {
+    let (fixture, name) = (Fixture::new(0, 20), NodeName::new(5, 2));
+    fixture.replace_and_wait(5);
+    add_node(&fixture, name, &[1, 2]);
+    fixture.wait_for_recovery();
+    fixture.crash(get_name(5));
+    fixture.get_node(name).stage_partitions(&[Partition(0)], 1000).expect("it is valid");
+    fixture.advance_time(20 * SECOND);
+    fixture.start(get_name(5));
+    fixture.wait_for_recovery();
+    assert_eq!(fixture.get_node(name).get_recovery_statistics().staged_partition_count, 1);
+    assert_eq!(list_refusals(&fixture, "user", 20), []);
+    assert_eq!(
+        list_refusals(&fixture, "nobody", 60),
+        [],
+        "a staged copy's missing shares cause refusals of unknown accounts"
+    );
+}
+
 #[test]
 fn a_node_opens_its_missing_shares_once_it_loads_their_key() {
     let fixture = Fixture::new(0, 20);
