@@ -1,4 +1,6 @@
-//! Expected failure: breaches at different times add up for a dormant account.
+//! Expected failures: breaches at different times add up, and erasures destroy an undecided write.
+
+use splitpass_node::paxos;
 
 use super::*;
 
@@ -25,5 +27,37 @@ fn shares_of_two_former_operators_do_not_combine_with_a_later_breach() {
     assert!(
         interpolate_key([dealt_shares[0], dealt_shares[1], current_shares[2]]) != key,
         "shares from before and after the replacements give the OPRF key"
+    );
+}
+
+/// Seed 470027390. Operators 1, 2 and 4 pass the checks of `rotate erase` while a change is undecided.
+#[test]
+#[should_panic(expected = "a write that commits after three erasures destroys the password")]
+fn password_survives_three_erasures_during_an_undecided_write() {
+    let fixture = Fixture::with_commitments(0, 1, Commitments::All);
+    drop_peer_requests(&fixture, |_, _, request| {
+        matches!(request, PeerRequest::Write(paxos::PeerRequest::Accept { .. }))
+    });
+    let client = fixture.create_client();
+    let change = client.change_password("user-0", OLD_PASSWORD, NEW_PASSWORD, Default::default());
+    let result = fixture.block_on(change);
+    assert!(matches!(result, Err(ClientError::OutcomeUnknown { .. })), "{result:?}");
+    for operator in [1, 2, 4].map(get_operator) {
+        fixture.prepare_rotation(operator).into_iter().for_each(|it| fixture.publish_cluster(it));
+        let node = fixture.get_node(operator.into());
+        assert_eq!(fixture.block_on(node.catch_up()), Ok(()));
+        assert_eq!(fixture.block_on(node.replicate_shares()), Ok(()));
+        fixture.wait_for_recovery();
+        fixture.erase_retired_keys(operator);
+    }
+    fixture.network.clear_interceptor();
+    fixture.advance_time(3 * MINUTE);
+    let (client, request) = (fixture.create_client(), SessionRequest::default());
+    let results = [OLD_PASSWORD, NEW_PASSWORD].map(|password| {
+        fixture.block_on(client.login("user-0", password, &request, Default::default())).map(drop)
+    });
+    assert!(
+        results.iter().any(Result::is_ok),
+        "a write that commits after three erasures destroys the password: {results:?}"
     );
 }
