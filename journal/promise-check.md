@@ -87,6 +87,19 @@ hedged request. They forbid a second request for a slow response, and the relay 
 **Not checked:** power loss, clock steps, key rotation, share recovery and malicious operators or relays; rate limits; latency; the guess bound over a full hour, or for evaluations without a verdict;
 a verifier's acceptance within the lease; the balancer's default times for slow nodes, and its limits on disk space; the npm package, the login service and imports; and secrecy or augmentation beyond that search.
 
+### Repeat, at `158c899e`
+
+Another language model ran the same recorder and checker once, unchanged, with seed 21, on six shared cores at a load average of 35 to 44. **There was no violation** in 15,235 commands
+on 726 accounts, with 40 faults and 190 takeovers. All 12,338 operations that needed a verdict got one, 4,301 of them during a fault. The checker excused 129 unproven rejections and five competing writes,
+and detected all 571 edits. Of 3,435 guesses, an account had at most 10, 13 and 18 tested, as above. The dead node's 16 partitions were served after 308 s.
+The generator had no wrong result: 59,453 of its 63,000 logins succeeded, with a lag of 17 s at p99. The run replaces no operator and erases no key, so it does not test that commit's change.
+
+**Review** of [that change](bug-seeds-02-staged-copy-and-late-retry.md), by the same model. By reading, it refuses no correct password, and adds no lock order, because it reads only atomics under the buckets' mutex.
+
+- **An older leak remains.** The refused fraction is per group, but shares are lost and recovered per partition. In the simulator, a node with 60 accounts lacked the shares of one of its four served partitions.
+  In the other three, it refused 10 of 46 unknown names and none of 47 real ones. In that one, it refused 3 of 14 unknown names and all 13 real ones. This needs under about 64 accounts per partition, and ends with the recovery.
+- **Cost.** While any share is missing, a real account's start now takes that mutex too. A node with under about 1,000 accounts reads all 4,096 partitions' states while it holds it. That was not measured. Otherwise the cost is one atomic load.
+
 ## Eighth check, at `dce5624`
 
 This is a check by a language model that wrote none of the Rust code. It ran the seventh check's recorder and checker on a release build, once unchanged
