@@ -36,7 +36,7 @@ part names the area in which it was found. `KB` bugs were known at commit 339ba2
 - [reviewpages-03](bug-reviewpages-03-branding-and-development.md): Branding, and the development command
 - [seed-6200](bug-seed-6200-and-4109.md): An abandoned reservation, and a late connection before a lease
 - [seed-9020741](bug-seed-9020741-timeout-after-repeated-search.md): A timeout just after a repeated search hides a rejection
-- [seed-470027390](bug-seed-470027390-erasures-during-an-undecided-write.md): Three erasures during an undecided write destroy a password (open)
+- [seed-470027390](bug-seed-470027390-erasures-during-an-undecided-write.md): Three erasures during an undecided write destroyed a password
 - [seeds-01](bug-seeds-01-second-login-and-silent-connection.md): Two seeds violated Availability
 - [seeds-02](bug-seeds-02-staged-copy-and-late-retry.md): A staged copy caused refusals of unknown accounts, and a retry under new keys is late (fixed in part)
 

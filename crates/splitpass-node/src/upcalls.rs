@@ -6,6 +6,7 @@ use splitpass_protocol::account::Instance;
 use splitpass_protocol::store::StoreError;
 
 use crate::Node;
+pub(crate) use crate::paxos::has_value_at_risk;
 use crate::records::Record;
 pub(crate) use crate::records::{AuditEvent, StagedEvent};
 pub(crate) use crate::repair::read_feeds;
@@ -20,6 +21,7 @@ pub(crate) use crate::takeover::{
 
 // `ownership`: a rollback voids what takeovers have stored, and an update of `cluster.json` is audited.
 // `paxos`: a reset approval has copies at the peers, for a takeover.
+// `shares`: an undecided write can depend on retired keys.
 // `records`: these add their rows to the batch of an adoption.
 
 /// For `records` and `repair`: the account's instances before `next_instance` are decided.

@@ -91,7 +91,7 @@ async fn serve_request(
                     Some(address) => {
                         server.node.fetch_share_counts(operator, &address, PEER_TIMEOUT).await?
                     }
-                    None => server.node.count_shares(),
+                    None => server.node.report_shares(),
                 },
             ));
         }

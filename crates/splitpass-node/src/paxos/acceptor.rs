@@ -12,6 +12,7 @@ use splitpass_protocol::{Epochs, THRESHOLD};
 use super::MAX_BALLOT_SKEW;
 use super::PeerResponse;
 use super::proposal::{Promise, SignedPromise, verify_authorization};
+use super::retired_keys::check_key_epochs;
 use super::schedule::{MAX_BALLOT_LEAD, OPEN_PERIOD};
 use crate::records::signatures::sign_statement;
 use crate::records::{Accepted, AcceptorState, Ballot, Record};
@@ -137,20 +138,8 @@ fn check_first_proposal(node: &Node, record: &Record, value: &WriteValue) -> Res
         (WriteValue::Delete(_), Some(live)) => {
             node.check_no_pending_reset(&record.account, &live.recovery_key, record.state.history)
         }
-        _ => check_key_epoch(node, value),
+        _ => check_key_epochs(node, value),
     }
-}
-
-/// Fails if this operator's share in `value` is sealed to a retired key, which it may erase at any time.
-///
-/// Other operators' epochs are theirs to check, so that one operator cannot block a write by rotating.
-pub(super) fn check_key_epoch(node: &Node, value: &WriteValue) -> Result<(), Refusal> {
-    let Some(credential) = value.get_credential() else { return Ok(()) };
-    let key_epoch = credential.header.key_epochs[node.operator.to_offset()];
-    if key_epoch < node.get_cluster().get_operator(node.operator).get_oldest_active_epoch() {
-        return Err(Refusal::NotReady(format!("the share's key epoch {key_epoch} is retired")));
-    }
-    Ok(())
 }
 
 /// Runs `update` under the account's lock if this node may vote in `instance` under the ballot's

@@ -6,6 +6,7 @@ mod driver;
 mod instance;
 mod proposal;
 mod proposer;
+mod retired_keys;
 mod schedule;
 mod submit;
 
@@ -26,6 +27,8 @@ pub(super) use self::authorize::authorize;
 pub use self::instance::ExportedInstance;
 pub(super) use self::instance::{export_instances, import_instances};
 pub use self::proposal::{AcceptedDigest, Promise, SignedPromise};
+pub(super) use self::retired_keys::has_value_at_risk;
+pub use self::retired_keys::{FATAL_RETIREMENT_COUNT, count_retired_keys};
 pub use self::schedule::{SLOT_DURATION, get_next_slot_start, get_rank};
 pub(super) use self::submit::submit;
 use super::{Node, NodeParameters};

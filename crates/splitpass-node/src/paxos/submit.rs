@@ -59,7 +59,7 @@ pub(crate) async fn submit(node: &Arc<Node>, request: WriteRequest) -> Result<Re
         validate_value(node, &value)?;
         // After the expiry the node proposes an abort, which tells the client to deal again.
         if node.get_time() < authorization.statement.expiry {
-            super::acceptor::check_key_epoch(node, &value)?;
+            super::retired_keys::check_key_epochs(node, &value)?;
             node.check_key_creation(&record.state, &value)?;
         }
         // A node that lacks the predecessor leaves this check to the acceptors.

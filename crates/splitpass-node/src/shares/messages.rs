@@ -72,7 +72,7 @@ pub enum PeerRequest {
 /// The answer to a [`PeerRequest`].
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum PeerResponse {
-    /// See [`crate::Node::count_shares`].
+    /// See [`crate::Node::report_shares`].
     Counts(ShareCounts),
     /// See [`PeerRequest::Prove`].
     Proof(SignedProof),

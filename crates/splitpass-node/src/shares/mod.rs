@@ -109,6 +109,15 @@ impl Node {
         }
     }
 
+    /// Counts the shares for a command that may destroy one. The counts are incomplete while an undecided
+    /// write has three shares under retired keys.
+    pub fn report_shares(&self) -> ShareCounts {
+        // First, so that the counts include a write that is decided meanwhile.
+        let has_value_at_risk = crate::upcalls::has_value_at_risk(self);
+        let counts = self.count_shares();
+        ShareCounts { is_complete: counts.is_complete && !has_value_at_risk, ..counts }
+    }
+
     /// Makes the public status report no missing share while at most `count` are missing.
     ///
     /// Any user can deal shares that cannot be recovered, and nothing distinguishes that from
@@ -135,7 +144,7 @@ impl Node {
         }
     }
 
-    /// Returns what the node at `address` reports as its [`Self::count_shares`].
+    /// Returns what the node at `address` reports as its [`Self::report_shares`].
     pub async fn fetch_share_counts(
         &self,
         operator: OperatorIndex,
@@ -172,7 +181,7 @@ pub(super) async fn handle_peer_request(
     match request {
         PeerRequest::CountShares => {
             // The sender may destroy a share because of this answer.
-            let counts = node.count_shares();
+            let counts = node.report_shares();
             node.store.flush().await?;
             Ok(PeerResponse::Counts(counts))
         }

@@ -4,8 +4,9 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use splitpass_protocol::OperatorIndex;
+use splitpass_node::paxos::{FATAL_RETIREMENT_COUNT, count_retired_keys};
 use splitpass_protocol::cluster::OperatorChange;
+use splitpass_protocol::{OPERATOR_COUNT, OperatorIndex};
 use splitpass_server::{AdminError, AdminRequest, NodeStatus};
 use splitpass_setup::Proposal;
 use splitpass_verifier::DEFAULT_CLOCK_TOLERANCE;
@@ -227,9 +228,16 @@ async fn erase_sealing_keys(
         let mut used_epochs = statuses.iter().flat_map(|it| it.account_counts_by_key_epoch.keys());
         let is_used = statuses.iter().any(|status| !status.is_ready)
             || used_epochs.any(|key_epoch| erased_epochs.contains(key_epoch));
+        // Any operator may hold an undecided write whose other shares are under retired keys too.
+        let retired_count =
+            count_retired_keys(session.directory.get_cluster(), [0; OPERATOR_COUNT]);
+        let needs_all = is_used || retired_count >= FATAL_RETIREMENT_COUNT;
         let own_operator = session.directory.get_operator();
-        let operators = OperatorIndex::ALL.into_iter().filter(|it| is_used || *it == own_operator);
+        let operators =
+            OperatorIndex::ALL.into_iter().filter(|it| needs_all || *it == own_operator);
         share_loss.check_operators(&session.directory, operators, "erasing the keys").await?;
+        // Such a write may have been decided between the first catch-up and that check.
+        share_loss.catch_up(session).await?;
         share_loss.replicate_shares(session).await?;
     }
     session.directory.update_keys(|keys, _| {

@@ -110,7 +110,7 @@ impl Scenario {
     /// Returns whether every node reports all its shares, without which the commands refuse.
     pub(super) fn has_all_shares(&self) -> bool {
         let has_shares = |name| {
-            let counts = self.simulation.get_node(name).count_shares();
+            let counts = self.simulation.get_node(name).report_shares();
             counts.is_complete && counts.missing_count == 0
         };
         let mut names = self.simulation.list_nodes().into_iter();

@@ -165,3 +165,22 @@ fn value_that_is_sealed_to_retired_keys_is_refused_and_then_aborted() {
     fixture.advance_time(MAX_AUTHORIZATION_LIFETIME);
     assert_eq!(fixture.submit(&ALL_OPERATORS, &request), vec![Ok(WriteOutcome::Aborted); 5]);
 }
+
+#[test]
+fn acceptor_refuses_a_value_only_if_three_other_operators_have_retired_its_keys() {
+    let propose_after_rotations = |operators: &[u8]| {
+        let fixture = Fixture::new(9);
+        let value = WriteValue::Change(fixture.deal_credential(NEW_PASSWORD));
+        for operator in operators.iter().copied().map(get_operator) {
+            for cluster in fixture.prepare_rotation(operator) {
+                fixture.publish_cluster(cluster);
+            }
+        }
+        let request = fixture.authorize(value);
+        let proposal = fixture.build_proposal(&request, fixture.build_ballot(5), [3, 4, 5]);
+        fixture.accept(3, &proposal).map(drop).map_err(|refusal| refusal.to_string())
+    };
+    assert_eq!(propose_after_rotations(&[1, 2]), Ok(()));
+    let result = propose_after_rotations(&[1, 2, 4]);
+    assert!(result.as_ref().is_err_and(|it| it.contains("three shares are retired")), "{result:?}");
+}

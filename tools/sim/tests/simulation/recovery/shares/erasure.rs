@@ -1,5 +1,7 @@
 //! Shares that only a retired key opens, at a node that is behind or has been removed.
 
+use splitpass_node::paxos;
+
 use super::*;
 
 /// Returns a registration that is sealed to the keys in `cluster`, and certified by operators 1 to 3.
@@ -79,4 +81,45 @@ fn backups_of_removed_nodes_return_the_shares_of_erased_keys() {
     fixture.set_cluster(cluster);
     fixture.advance_time(2 * MINUTE);
     assert!((1..=5).all(|operator| fixture.has_dealt_shares(operator)));
+}
+
+/// Runs the checks of `rotate erase` for `operator`, and erases its retired keys if they pass.
+fn try_erasure(fixture: &Fixture, operator: OperatorIndex) -> bool {
+    let node = fixture.get_node(operator.into());
+    assert_eq!(fixture.block_on(node.catch_up()), Ok(()));
+    assert_eq!(fixture.block_on(node.replicate_shares()), Ok(()));
+    fixture.wait_for_recovery();
+    let is_complete = |name| fixture.get_node(name).report_shares().is_complete;
+    let is_permitted = fixture.list_nodes().into_iter().all(is_complete);
+    if is_permitted {
+        fixture.erase_retired_keys(operator);
+    }
+    is_permitted
+}
+
+/// Seed 470027390. Operators 1, 2 and 4 run `rotate erase` while a change is undecided.
+#[test]
+fn password_survives_three_erasures_during_an_undecided_write() {
+    let fixture = Fixture::with_commitments(0, 1, Commitments::All);
+    drop_peer_requests(&fixture, |_, _, request| {
+        matches!(request, PeerRequest::Write(paxos::PeerRequest::Accept { .. }))
+    });
+    let client = fixture.create_client();
+    let change = client.change_password("user-0", OLD_PASSWORD, NEW_PASSWORD, Default::default());
+    let result = fixture.block_on(change);
+    assert!(matches!(result, Err(ClientError::OutcomeUnknown { .. })), "{result:?}");
+    let erasures = [1, 2, 4].map(get_operator).map(|operator| {
+        fixture.prepare_rotation(operator).into_iter().for_each(|it| fixture.publish_cluster(it));
+        try_erasure(&fixture, operator)
+    });
+    assert_eq!(erasures, [true, true, false]);
+
+    fixture.network.clear_interceptor();
+    fixture.advance_time(3 * MINUTE);
+    assert!(try_erasure(&fixture, get_operator(4)), "the decision permits the third erasure");
+    let (client, request) = (fixture.create_client(), SessionRequest::default());
+    let results = [OLD_PASSWORD, NEW_PASSWORD].map(|password| {
+        fixture.block_on(client.login("user-0", password, &request, Default::default())).map(drop)
+    });
+    assert!(results.iter().any(Result::is_ok), "the password is lost: {results:?}");
 }

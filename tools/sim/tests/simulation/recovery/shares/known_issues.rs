@@ -1,6 +1,4 @@
-//! Expected failures: breaches at different times add up, and erasures destroy an undecided write.
-
-use splitpass_node::paxos;
+//! Expected failures: breaches at different times add up, and refusals show which names exist.
 
 use super::*;
 
@@ -30,34 +28,40 @@ fn shares_of_two_former_operators_do_not_combine_with_a_later_breach() {
     );
 }
 
-/// Seed 470027390. Operators 1, 2 and 4 pass the checks of `rotate erase` while a change is undecided.
+/// Only partition 0 lacks its shares, as near the end of a recovery or after a takeover.
 #[test]
-#[should_panic(expected = "a write that commits after three erasures destroys the password")]
-fn password_survives_three_erasures_during_an_undecided_write() {
-    let fixture = Fixture::with_commitments(0, 1, Commitments::All);
-    drop_peer_requests(&fixture, |_, _, request| {
-        matches!(request, PeerRequest::Write(paxos::PeerRequest::Accept { .. }))
-    });
-    let client = fixture.create_client();
-    let change = client.change_password("user-0", OLD_PASSWORD, NEW_PASSWORD, Default::default());
-    let result = fixture.block_on(change);
-    assert!(matches!(result, Err(ClientError::OutcomeUnknown { .. })), "{result:?}");
-    for operator in [1, 2, 4].map(get_operator) {
-        fixture.prepare_rotation(operator).into_iter().for_each(|it| fixture.publish_cluster(it));
-        let node = fixture.get_node(operator.into());
-        assert_eq!(fixture.block_on(node.catch_up()), Ok(()));
-        assert_eq!(fixture.block_on(node.replicate_shares()), Ok(()));
-        fixture.wait_for_recovery();
-        fixture.erase_retired_keys(operator);
-    }
-    fixture.network.clear_interceptor();
-    fixture.advance_time(3 * MINUTE);
-    let (client, request) = (fixture.create_client(), SessionRequest::default());
-    let results = [OLD_PASSWORD, NEW_PASSWORD].map(|password| {
-        fixture.block_on(client.login("user-0", password, &request, Default::default())).map(drop)
-    });
-    assert!(
-        results.iter().any(Result::is_ok),
-        "a write that commits after three erasures destroys the password: {results:?}"
+#[should_panic(expected = "another partition's missing shares cause refusals of unknown accounts")]
+fn unknown_accounts_are_evaluated_beside_a_served_partition_without_shares() {
+    let fixture = Fixture::new(0, 0);
+    let is_in_first_partition =
+        |name: &String| fixture.deal(name).account.get_partition(4) == Partition(0);
+    let split_names = |prefix: &str| -> (Vec<_>, Vec<_>) {
+        (0..60).map(|index| format!("{prefix}-{index}")).partition(is_in_first_partition)
+    };
+    let register_accounts = |names: &[String]| {
+        let certify = |it: Registration| fixture.certify(&Record::new(it.account), Some(&it.value));
+        let mut records: Vec<_> = names.iter().map(|it| certify(fixture.deal(it))).collect();
+        records.sort_by_key(|record| record.account);
+        fixture.offer_records(&records);
+    };
+    let guesser = Guesser::new(fixture.get_cluster(), fixture.create_client_driver());
+    let count_refusals = |names: &[String]| {
+        let is_refused = |name: &&String| {
+            let mut guess = guesser.prepare_guess(name, "wrong").expect("the input is valid");
+            fixture.block_on(send_guess(&mut guess, 5)).is_err()
+        };
+        names.iter().filter(is_refused).count()
+    };
+    let (real_names, unknown_names) = (split_names("user"), split_names("nobody"));
+    register_accounts(&real_names.0);
+    block_recoveries(&fixture);
+    fixture.replace_and_wait(5);
+    register_accounts(&real_names.1);
+    assert_eq!(count_refusals(&real_names.0), real_names.0.len());
+    assert_eq!(count_refusals(&real_names.1), 0);
+    assert_eq!(
+        count_refusals(&unknown_names.1),
+        0,
+        "another partition's missing shares cause refusals of unknown accounts"
     );
 }
