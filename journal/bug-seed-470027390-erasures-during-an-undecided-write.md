@@ -28,7 +28,7 @@ I first thought that this needed a new peer request, and wrote a rule into the r
 
 **What remains,** from a second model's reading. Each case needs a write that stays undecided across all three steps.
 
-- Two erasures and a replacement. Its check precedes the third retirement, which destroys the key at once.
+- Two erasures and a replacement. Its check precedes the third retirement, which destroys the key at once. An expected failure shows it. Reporting a value with two retired keys would close most of it, but would let any user delay a replacement.
 - A node that holds the value runs 0.4.1, lacks one of the retirements, or lies.
 - The command's error calls such a node not ready, although `splitpass status` shows it as ready.
 

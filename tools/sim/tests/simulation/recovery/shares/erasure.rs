@@ -123,3 +123,34 @@ fn password_survives_three_erasures_during_an_undecided_write() {
     });
     assert!(results.iter().any(Result::is_ok), "the password is lost: {results:?}");
 }
+
+/// Operators 1 and 2 erase their keys, and operator 4 is replaced, while a change is undecided.
+#[test]
+#[should_panic(expected = "two erasures and a replacement destroy the password")]
+fn password_survives_two_erasures_and_a_replacement_during_an_undecided_write() {
+    let fixture = Fixture::with_commitments(0, 1, Commitments::All);
+    drop_peer_requests(&fixture, |_, _, request| {
+        matches!(request, PeerRequest::Write(paxos::PeerRequest::Accept { .. }))
+    });
+    let client = fixture.create_client();
+    let change = client.change_password("user-0", OLD_PASSWORD, NEW_PASSWORD, Default::default());
+    let result = fixture.block_on(change);
+    assert!(matches!(result, Err(ClientError::OutcomeUnknown { .. })), "{result:?}");
+    for operator in [1, 2].map(get_operator) {
+        fixture.prepare_rotation(operator).into_iter().for_each(|it| fixture.publish_cluster(it));
+        assert!(try_erasure(&fixture, operator));
+    }
+    let counts = [1, 2, 3, 5].map(|it| fixture.get_node(get_name(it)).report_shares());
+    assert!(counts.iter().all(|it| it.is_complete && it.missing_count == 0), "{counts:?}");
+    fixture.replace_operator(get_operator(4));
+    fixture.network.clear_interceptor();
+    fixture.advance_time(3 * MINUTE);
+    let (client, request) = (fixture.create_client(), SessionRequest::default());
+    let results = [OLD_PASSWORD, NEW_PASSWORD].map(|password| {
+        fixture.block_on(client.login("user-0", password, &request, Default::default())).map(drop)
+    });
+    assert!(
+        results.iter().any(Result::is_ok),
+        "two erasures and a replacement destroy the password: {results:?}"
+    );
+}
