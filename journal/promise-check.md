@@ -100,6 +100,17 @@ The generator had no wrong result: 59,453 of its 63,000 logins succeeded, with a
   In the other three, it refused 10 of 46 unknown names and none of 47 real ones. In that one, it refused 3 of 14 unknown names and all 13 real ones. This needs under about 64 accounts per partition, and ends with the recovery.
 - **Cost.** While any share is missing, a real account's start now takes that mutex too. A node with under about 1,000 accounts reads all 4,096 partitions' states while it holds it. That was not measured. Otherwise the cost is one atomic load.
 
+### Repeat, at `38bfdac2`
+
+The same model ran it once more, with seed 22, at a load average of 131 to 142. **There was no violation** in 15,291 commands on 748 accounts, with 33 faults and 198 takeovers.
+All 12,392 operations that needed a verdict got one, 4,530 of them during a fault. The checker excused 80 unproven rejections, four competing writes and two moves of a leftover copy,
+and detected all 571 edits. Of 3,237 guesses, an account had at most 10, 13 and 18 tested. The dead node's 16 partitions were served after 303 s.
+The generator had no wrong result: 62,151 of its 63,000 logins succeeded, with a lag of 4.6 s at p99. The run retires no key, so it does not test that commit's new rules.
+
+**Review** of [that change](bug-seed-470027390-erasures-during-an-undecided-write.md), before its commit. By reading, it only adds refusals of first proposals, so it keeps Paxos safe, and it changes no message.
+**Two erasures and a replacement during one undecided write still destroy the password.** In the simulator, the four other operators reported complete counts before the replacement, and then neither password worked.
+By reading, three erasures do too if the node that holds the value is malicious, runs 0.4.1 or lacks a retirement.
+
 ## Eighth check, at `dce5624`
 
 This is a check by a language model that wrote none of the Rust code. It ran the seventh check's recorder and checker on a release build, once unchanged

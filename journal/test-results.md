@@ -4,8 +4,8 @@
 
 | Run | Result |
 |---|---|
-| `splitpass-sim` at `5f6b9a0d`, with 30,000 seeds from 470000000 | 29,997 passed. One [lost a password](bug-seed-470027390-erasures-during-an-undecided-write.md), which is fixed. Two [violated Availability](bug-seeds-02-staged-copy-and-late-retry.md), of which one is fixed. None showed an old password or an excess guess. |
-| `scripts/check-upgrade` from a1e78021 to `158c899e` | All 66,000 logins and 1,320 changes succeeded. |
+| `splitpass-sim` at `5f6b9a0d`, with 30,000 seeds from 470000000 | 29,997 passed. One [lost a password](bug-seed-470027390-erasures-during-an-undecided-write.md), which is fixed for erasures alone. Two [violated Availability](bug-seeds-02-staged-copy-and-late-retry.md), of which one is fixed. The lost password's history was not checked, and no other showed an old password or an excess guess. |
+| `scripts/check-upgrade` from a1e78021 to `38bfdac2` | All 66,000 logins and 1,320 changes succeeded. |
 | `.ci/run` at `9c710151`, in a fresh clone on 32 cores with the crates downloaded | It passed in 979 s. |
 | The [independent promise check](promise-check.md) and [a review of the guides](guide-review.md), by language models | Their pages have the findings. |
 
